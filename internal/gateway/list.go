@@ -156,6 +156,10 @@ func (c *call) listObjectsV2() error {
 	if err != nil {
 		return err
 	}
+	// A mirror must not delete a copy that it could never replace.
+	if c.Client.GetRouter().View().BucketByName(c.bucket).GetIsWriteOnce() {
+		c.response.setHeader("X-Cpstore-Write-Once", "true")
+	}
 	return c.response.writeXML(struct {
 		XMLName xml.Name `xml:"ListBucketResult"`
 		listing

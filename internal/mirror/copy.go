@@ -98,13 +98,15 @@ func (m *Mirror) lookUpSource(
 	return states, nil
 }
 
-func (m *Mirror) newWrite(it *item, source objectio.ObjectInfo, previous targetObject) *write {
+func (m *Mirror) newWrite(it *item, c *change) *write {
+	source := c.source
 	s := stamp{origin: m.origin, version: source.Version, isImmutable: source.IsImmutable}
 	if !m.isTargetCluster() && hasContentChecksum(source) {
 		s.checksum = source.Checksum
 	}
 	return &write{
-		item: it, source: source, previous: previous, stamp: s, confirmSource: m.confirmSource,
+		item: it, source: source, previous: c.object, stamp: s, confirmSource: m.confirmSource,
+		keepsContent: !c.removesContent(),
 		// MinIO refuses an upload of a directory marker.
 		isFenced: runfence.IsManifestKey(it.key) || ((m.options.DeleteDelay > 0) && !strings.HasSuffix(it.key, "/")),
 	}
@@ -134,9 +136,7 @@ func (m *Mirror) copyBatch(ctx context.Context, items []*item) (singles []*item,
 	if err != nil {
 		return nil, err
 	}
-	writes := make([]*write, len(items))
-	var readIndexes []int
-	var oldestTime time.Time
+	changes := make([]*change, len(items))
 	for index, it := range items {
 		source := states[index].Info
 		it.committedAt = selectEarlier(it.committedAt, source.ModifiedAt)
@@ -144,17 +144,36 @@ func (m *Mirror) copyBatch(ctx context.Context, items []*item) (singles []*item,
 			singles = append(singles, it)
 			continue
 		}
-		var required action
-		required, it.err = m.decideAction(ctx, source, objects[index])
+		c := m.decideAction(ctx, source, objects[index])
+		it.err = c.err
 		// The weight does not cover an object that has grown.
 		isReadable := states[index].IsReadableInBatch() && (source.Size <= it.size)
+		// A leftover is deleted first. Any other immutable copy is a conflict, which needs no further lookup.
+		isPlainWrite := (c.action == writeObject) && (c.difference == differsInContent) &&
+			(!c.object.IsImmutable || !it.isRunFile)
 		switch {
-		case (required == writeObject) && isReadable:
-			writes[index] = m.newWrite(it, source, objects[index])
-			readIndexes = append(readIndexes, index)
-			oldestTime = selectEarlier(oldestTime, it.committedAt)
-		case (required != keepObject) || it.replacesLeftover():
+		case (c.err != nil) || (c.action == keepObject):
+		case isPlainWrite && (isReadable || c.object.IsImmutable):
+			changes[index] = c
+		default:
 			singles = append(singles, it)
+		}
+	}
+	err = m.checkReplaceable(ctx, slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return c == nil })...)
+	if err != nil {
+		return nil, err
+	}
+	writes := make([]*write, len(items))
+	var readIndexes []int
+	var oldestTime time.Time
+	for index, c := range changes {
+		if c != nil {
+			items[index].err = c.err
+		}
+		if (c != nil) && (c.err == nil) {
+			writes[index] = m.newWrite(items[index], c)
+			readIndexes = append(readIndexes, index)
+			oldestTime = selectEarlier(oldestTime, items[index].committedAt)
 		}
 	}
 	defer m.status.trackWork(oldestTime)()
@@ -174,9 +193,6 @@ func (m *Mirror) copyBatch(ctx context.Context, items []*item) (singles []*item,
 	}
 	return singles, nil
 }
-
-// replacesLeftover reports whether a run needs the key of an immutable copy, as after an interrupted publish.
-func (it *item) replacesLeftover() bool { return it.isRunFile && errors.Is(it.err, errImmutableCopy) }
 
 // readSmallObjects sets the content of each selected write, unless its read fails.
 func (m *Mirror) readSmallObjects(
@@ -225,7 +241,15 @@ func (m *Mirror) finishWrite(w *write, err error) error {
 			s.CopiedBytes += w.source.Size
 		})
 	}
-	if errors.Is(err, objectio.ErrPermissionDenied) && !w.previous.isAbsent() {
+	if w.previous.isAbsent() {
+		return err
+	}
+	return convertRefusal(err)
+}
+
+// convertRefusal makes a conflict of the refused change of an existing object, as with a create grant.
+func convertRefusal(err error) error {
+	if errors.Is(err, objectio.ErrPermissionDenied) {
 		return fmt.Errorf("%w: the access key may not replace the target's object: %w", errConflict, err)
 	}
 	return err
@@ -264,64 +288,46 @@ func (m *Mirror) copySingle(ctx context.Context, it *item, transfer func(*write)
 	if err != nil {
 		return err
 	}
-	source, object := states[0].Info, objects[0]
-	it.committedAt = selectEarlier(it.committedAt, source.ModifiedAt)
-	var required action
-	required, it.err = m.decideAction(ctx, source, object)
-	if it.replacesLeftover() && (object.stamp.origin == m.origin) {
-		isDeleted, err := m.releaseLeftover(ctx, object)
-		if err != nil {
-			return err
-		}
-		if isDeleted {
+	it.committedAt = selectEarlier(it.committedAt, states[0].Info.ModifiedAt)
+	c := m.decideAction(ctx, states[0].Info, objects[0])
+	c.isRunFile = it.isRunFile
+	err = m.checkReplaceable(ctx, c)
+	if err != nil {
+		return err
+	}
+	switch {
+	case (c.err != nil) || (c.action == keepObject):
+		err = c.err
+	case c.action == updateAttributes:
+		err = convertRefusal(m.target.updateAttributes(ctx, c.object, c.source))
+	// An S3 store overwrites any object. There, an absent key would admit the late put of an earlier version.
+	case c.removesContent() && c.object.IsImmutable && m.isTargetCluster():
+		err = m.deleteImmutableObject(ctx, c.object)
+		if err == nil {
 			return m.copySingle(ctx, it, transfer)
 		}
-		required = writeObject
-	}
-	switch required {
-	case keepObject:
-		return it.err
-	case updateAttributes:
-		err = m.target.updateAttributes(ctx, object, source)
 	default:
-		w := m.newWrite(it, source, object)
+		w := m.newWrite(it, c)
 		err = m.finishWrite(w, transfer(w))
 	}
-	// With a create grant, the target keeps the metadata and the tags of its first copy.
-	if (required != writeObject) && errors.Is(err, objectio.ErrPermissionDenied) {
-		return nil
+	if c.isOptional && isConflict(err) {
+		// The renewal fails a delete in transit, as the write would have.
+		return convertRefusal(m.target.updateAttributes(ctx, c.object, c.source))
 	}
 	return err
 }
 
-// releaseLeftover prepares the replacement of an earlier copy of a run's file. Its delete, or else its overwrite,
-// fails if a run at the target lists it.
-func (m *Mirror) releaseLeftover(ctx context.Context, object targetObject) (isDeleted bool, _ error) {
-	isAtRisk, err := m.newRecoveryCheck(ctx)
-	if err != nil {
-		return false, err
-	}
-	if isAtRisk(object) {
-		return false, errSourceIsOlder
-	}
-	if m.targetBucket.isWriteOnce {
-		return false, errImmutableCopy
-	}
-	// In an S3 store, an absent key would admit the late put of an earlier version. A manifest has no such put.
-	if !m.isTargetCluster() && !runfence.IsManifestKey(object.Key) {
-		return false, nil
-	}
+// deleteImmutableObject prepares the replacement of an object that checkReplaceable has released.
+func (m *Mirror) deleteImmutableObject(ctx context.Context, object targetObject) error {
 	errorsByKey, err := m.target.deleteObjects(ctx, []targetObject{object})
-	if err == nil {
-		err = errorsByKey[object.Key]
-	}
-	if errors.Is(err, runs.ErrFileIsListed) || errors.Is(err, objectio.ErrPermissionDenied) {
-		return false, fmt.Errorf("%w: %w", errImmutableCopy, err)
+	err = cmp.Or(err, errorsByKey[object.Key])
+	if errors.Is(err, runs.ErrFileIsListed) {
+		return errListedFile
 	}
 	if err == nil {
-		m.options.Logger.Info("replacing a file of a publish that never completed", "key", object.Key)
+		m.options.Logger.Info("replacing an immutable object whose key a run needs", "key", object.Key)
 	}
-	return true, err
+	return convertRefusal(err)
 }
 
 func (m *Mirror) streamObject(ctx context.Context, w *write) error {

@@ -2,34 +2,50 @@ package mirror
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
-
-var (
-	errConflict      = errors.New("conflict")
-	errForeignObject = fmt.Errorf("%w: the target has other content, which this mirror has not written", errConflict)
-	errImmutableCopy = fmt.Errorf("%w: the target has an immutable copy of earlier content", errConflict)
-	errOtherTags     = fmt.Errorf("%w: the target has the original of this copy, with other tags", errConflict)
-	errSourceIsOlder = fmt.Errorf("%w: the target has a version that a recovery of the source may have lost",
-		errConflict)
-)
-
-func isConflict(err error) bool { return errors.Is(err, errConflict) }
 
 // action is what a comparison requires.
 type action int
 
 const (
 	keepObject action = iota
+	// updateAttributes copies the tags and the immutability. In a cluster, it also fails the deletes in transit.
 	updateAttributes
-	// rewriteObject writes the same content again, with a new stamp and new metadata.
-	rewriteObject
 	writeObject
+	deleteObject
 )
+
+// difference is how the target's object differs from the source's, in ascending order.
+type difference int
+
+const (
+	// differsInStamp needs no write: the target has everything that the source holds.
+	differsInStamp difference = iota
+	differsInAttributes
+	// differsInFileVersions is that of two manifests of one directory.
+	differsInFileVersions
+	// differsInContent also applies if either key is absent.
+	differsInContent
+)
+
+// change is the comparison of one key. checkReplaceable decides whether its action is permitted.
+type change struct {
+	// source was looked up after object. So it is at least as new as any copy that object is.
+	source objectio.ObjectInfo
+	object targetObject
+
+	action     action
+	difference difference
+	// isOptional is set for a write that only renews the stamp. Its refusal is no conflict.
+	isOptional bool
+	// isRunFile is that of the item.
+	isRunFile bool
+	// err, if set, cancels the action.
+	err error
+}
 
 // needsRead reports whether decideAction may read either object.
 func (m *Mirror) needsRead(source objectio.ObjectInfo, object targetObject) bool {
@@ -37,147 +53,127 @@ func (m *Mirror) needsRead(source objectio.ObjectInfo, object targetObject) bool
 		(!hasContentChecksum(source) || !hasContentChecksum(object.ObjectInfo))
 }
 
+func (m *Mirror) isOwnCopy(object targetObject) bool { return object.stamp.origin == m.origin }
+
 func (m *Mirror) isCopyOf(object targetObject, source objectio.ObjectInfo) bool {
-	return (object.stamp.origin == m.origin) && (object.stamp.version == source.Version)
+	return m.isOwnCopy(object) && (object.stamp.version == source.Version)
 }
 
-// decideAction requires that source was looked up after object. So it is at least as new as any copy that object is.
-func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, object targetObject) (action, error) {
-	switch {
-	case (source.Version == 0) || (object.err != nil):
-		return keepObject, object.err
-	case object.isAbsent():
-		return writeObject, nil
-	case m.isCopyOf(object, source):
-		if maps.Equal(source.Tags, object.Tags) && (object.IsImmutable || !source.IsImmutable || !m.isTargetCluster()) {
-			return keepObject, nil
-		}
-		return updateAttributes, nil
-	}
-	// In a failback, the source holds copies of the target's own versions.
+// getOriginalVersion returns the target's version of which source is a copy, as in a failback, or 0.
+func (m *Mirror) getOriginalVersion(source objectio.ObjectInfo) uint64 {
 	sourceStamp := decodeStamp(source)
-	isFromTarget := m.isTargetCluster() && (sourceStamp.origin == m.targetBucket.origin)
-	isTargetCurrent := isFromTarget && (object.Version >= sourceStamp.version)
-	isOwnCopy := object.stamp.origin == m.origin
-	if isTargetCurrent && (object.Version == sourceStamp.version) && !maps.Equal(source.Tags, object.Tags) {
-		// Either site may have changed them.
-		if m.options.ReplacesConflicts {
-			m.options.Logger.Warn("overwriting other tags at the target", "key", source.Key)
-			return updateAttributes, nil
+	if !m.isTargetCluster() || (sourceStamp.origin != m.targetBucket.origin) {
+		return 0
+	}
+	return sourceStamp.version
+}
+
+// decideAction compares source, which was looked up after object, with object.
+func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, object targetObject) *change {
+	c := &change{source: source, object: object, difference: differsInContent, err: object.err}
+	originalVersion := m.getOriginalVersion(source)
+	switch {
+	case (source.Version == 0) || (c.err != nil):
+	case object.isAbsent():
+		c.action = writeObject
+	case m.isCopyOf(object, source):
+		c.difference = differsInStamp
+		if !maps.Equal(source.Tags, object.Tags) || m.lacksImmutability(c) {
+			c.action, c.difference = updateAttributes, differsInAttributes
 		}
-		return keepObject, errOtherTags
+	case (originalVersion != 0) && (object.Version >= originalVersion):
+		c.err = m.compareWithOriginal(ctx, c, originalVersion)
+	default:
+		c.err = m.compareVersions(ctx, c, originalVersion != 0)
 	}
-	if isTargetCurrent && (isOwnCopy || !m.options.AdoptsEqualObjects) {
-		m.reportLaterVersion(source, object, sourceStamp)
-		return keepObject, nil
-	}
-	isEqual, err := m.haveSameContent(ctx, source, object)
-	isOlderCopy := isOwnCopy && (object.stamp.version < source.Version)
-	switch {
-	case err != nil:
-		return keepObject, err
-	case isEqual && (isOlderCopy || (!isOwnCopy && m.options.AdoptsEqualObjects)):
-		return rewriteObject, nil
-	case isEqual:
-		return keepObject, nil
-	case isTargetCurrent:
-		m.reportLaterVersion(source, object, sourceStamp)
-		return keepObject, nil
-	}
-	isSameRun, err := m.describeSameRun(ctx, source, object)
-	switch {
-	case isSameRun || (err != nil):
-		return keepObject, err
-	case isOwnCopy && !isOlderCopy:
-		return keepObject, errSourceIsOlder
-	case isOwnCopy:
-		err = m.verifyStamp(ctx, object)
-	case !isFromTarget:
-		err = errForeignObject
-	}
-	if errors.Is(err, errForeignObject) && m.options.ReplacesConflicts && !object.IsImmutable {
-		m.options.Logger.Warn("overwriting other content at the target", "key", source.Key, "etag", object.ETag)
-		return writeObject, nil
-	}
-	if (err == nil) && object.IsImmutable {
-		err = errImmutableCopy
-	}
-	if err != nil {
-		return keepObject, err
-	}
-	return writeObject, nil
+	return c
 }
 
-// reportLaterVersion reports an object of the target that has replaced the original of source with other content.
-func (m *Mirror) reportLaterVersion(source objectio.ObjectInfo, object targetObject, sourceStamp stamp) {
-	if (object.Version > sourceStamp.version) && (object.Checksum != source.Checksum) {
-		m.status.updateCounters(func(s *Status) { s.LaterAtTargetCount++ })
-		m.options.Logger.Warn("the target has a later version than the source, which is kept", "key", source.Key)
-	}
+func (m *Mirror) lacksImmutability(c *change) bool {
+	return m.isTargetCluster() && c.source.IsImmutable && !c.object.IsImmutable
 }
 
-func (m *Mirror) isTargetCluster() bool { return m.targetBucket.origin != 0 }
-
-// verifyStamp fails with errForeignObject if a tool has changed the content of a copy and kept its metadata.
-func (m *Mirror) verifyStamp(ctx context.Context, object targetObject) error {
-	if hasContentChecksum(object.ObjectInfo) {
+// compareWithOriginal decides about a source that is a copy of the target's object, or of an earlier version of it.
+func (m *Mirror) compareWithOriginal(ctx context.Context, c *change, originalVersion uint64) (err error) {
+	if (c.object.Version == originalVersion) && !maps.Equal(c.source.Tags, c.object.Tags) {
+		// Either site may have changed them.
+		c.action, c.difference = updateAttributes, differsInAttributes
 		return nil
 	}
-	checksum, err := m.hashTargetObject(ctx, object)
-	if (err == nil) && (checksum != object.stamp.checksum) {
-		return errForeignObject
+	// A copy from which a failback has restored a lost version must stop counting as the only one.
+	needsStamp := m.options.AdoptsEqualObjects
+	if m.isOwnCopy(c.object) {
+		needsStamp = isLostVersion(m.source.GetRouter().View(), m.options.Bucket, c.source.Key, c.object.stamp.version)
+	}
+	if needsStamp {
+		c.difference, err = m.findDifference(ctx, c)
+	}
+	switch {
+	case err != nil:
+	case c.difference == differsInStamp:
+		c.action, c.isOptional = writeObject, true
+	case (c.object.Version > originalVersion) &&
+		((c.object.Checksum != c.source.Checksum) || !m.haveSameAttributes(c)):
+		m.status.updateCounters(func(s *Status) { s.LaterAtTargetCount++ })
+		m.options.Logger.Warn("the target has a later version than the source, which is kept", "key", c.source.Key)
 	}
 	return err
 }
 
-func (m *Mirror) haveSameContent(ctx context.Context, source objectio.ObjectInfo, object targetObject) (bool, error) {
-	if source.Size != object.Size {
-		return false, nil
-	}
-	checksum, err := m.computeSourceChecksum(ctx, source)
+// compareVersions decides about two versions of which neither is a copy of the other.
+// isRecovered means that the target had replaced its object by the original of the source, before a recovery.
+func (m *Mirror) compareVersions(ctx context.Context, c *change, isRecovered bool) (err error) {
+	c.difference, err = m.findDifference(ctx, c)
 	if err != nil {
-		return false, err
+		return err
 	}
-	return m.hasContent(ctx, object, source.Size, checksum)
+	isOwnCopy := m.isOwnCopy(c.object)
+	isOlderCopy := isOwnCopy && (c.object.stamp.version < c.source.Version)
+	switch c.difference {
+	case differsInStamp:
+		// The fragments of a version that a recovery has restored may be reclaimed.
+		if isRecovered || isOlderCopy || (!isOwnCopy && m.options.AdoptsEqualObjects) {
+			c.action, c.isOptional = writeObject, !isRecovered
+		}
+		return nil
+	case differsInFileVersions:
+		return m.compareSameRun(ctx, c, isOlderCopy)
+	}
+	c.action = writeObject
+	return nil
 }
 
-// hasContent reads object if its metadata does not decide.
-func (m *Mirror) hasContent(
-	ctx context.Context, object targetObject, size int64, expected objectio.Checksum,
-) (_ bool, err error) {
-	if object.isAbsent() || (object.Size != size) {
-		return false, object.err
+// compareSameRun accepts the target's manifest, unless an enclosing run needs the bytes of the source's.
+func (m *Mirror) compareSameRun(ctx context.Context, c *change, isOlderCopy bool) error {
+	isListed, err := m.isListedAtSource(ctx, c.source)
+	switch {
+	case isListed:
+		c.action = writeObject
+	case !isOlderCopy:
+	// Both cancel a delete that an earlier removal of the run has started.
+	case m.isTargetCluster():
+		c.action = updateAttributes
+	default:
+		c.action, c.isOptional = writeObject, maps.Equal(c.source.Tags, c.object.Tags)
 	}
-	checksum, isKnown := object.getRecordedChecksum()
-	if !isKnown {
-		checksum, err = m.hashTargetObject(ctx, object)
-	}
-	return (err == nil) && (checksum == expected), err
+	return err
 }
 
-func (m *Mirror) hashTargetObject(ctx context.Context, object targetObject) (objectio.Checksum, error) {
-	reader, err := m.target.openObject(ctx, object)
-	if err != nil {
-		return objectio.Checksum{}, wrapSiteError("target", err)
+func (m *Mirror) findDifference(ctx context.Context, c *change) (difference, error) {
+	isEqual, err := m.haveSameContent(ctx, c.source, c.object)
+	switch {
+	case err != nil:
+		return differsInContent, err
+	case isEqual && m.haveSameAttributes(c):
+		return differsInStamp, nil
+	case isEqual:
+		return differsInAttributes, nil
 	}
-	defer reader.Close()
-	return objectio.ComputeChecksum(ctx, m.limitReader(ctx, reader))
+	isSameRun, err := m.describeSameRun(ctx, c.source, c.object)
+	if isSameRun && (err == nil) {
+		return differsInFileVersions, nil
+	}
+	return differsInContent, err
 }
 
-// computeSourceChecksum reads a multipart object, whose stored checksum is not that of its content.
-func (m *Mirror) computeSourceChecksum(ctx context.Context, source objectio.ObjectInfo) (objectio.Checksum, error) {
-	if hasContentChecksum(source) {
-		return source.Checksum, nil
-	}
-	reader, err := m.openSourceObject(ctx, source)
-	if err != nil {
-		return objectio.Checksum{}, err
-	}
-	defer reader.Close()
-	return objectio.ComputeChecksum(ctx, m.limitReader(ctx, reader))
-}
-
-func (m *Mirror) openSourceObject(ctx context.Context, source objectio.ObjectInfo) (*objectio.Reader, error) {
-	reader, err := m.source.Get(ctx, source.Bucket, source.Key, objectio.GetOptions{IfVersion: source.Version})
-	return reader, wrapSiteError("source", err)
-}
+func (m *Mirror) isTargetCluster() bool { return m.targetBucket.origin != 0 }

@@ -226,7 +226,8 @@ func (m *Mirror) retryProblems(ctx context.Context) error {
 	d := m.newDispatcher(ctx, false)
 	hasDeleted := m.GetStatus().DeletedObjectCount > 0
 	for _, it := range m.status.selectProblems(func(p *problem) bool {
-		return hasDeleted || errors.Is(p.err, errImmutableCopy) || errors.Is(p.err, errRunIncomplete)
+		return hasDeleted || errors.Is(p.err, errImmutableCopy) || errors.Is(p.err, errListedFile) ||
+			errors.Is(p.err, errRunIncomplete)
 	}) {
 		d.addItem(it)
 	}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"io"
 )
@@ -31,4 +32,15 @@ func (t hookedTarget) putSmallObjects(ctx context.Context, writes []*write) {
 func (t hookedTarget) deleteObjects(ctx context.Context, objects []targetObject) (map[string]error, error) {
 	t.beforeWrite(objects[0].Key)
 	return t.Target.deleteObjects(ctx, objects)
+}
+
+// CopyAsRunFile copies one key as an enclosing run does that reaches it before the listing.
+func (m *Mirror) CopyAsRunFile(ctx context.Context, key string) error {
+	err := m.openBuckets(ctx)
+	if err != nil {
+		return err
+	}
+	d := m.newDispatcher(ctx, false)
+	d.addItem(&item{key: key, isRunFile: true})
+	return cmp.Or(d.finishItems(ctx), m.status.describeProblems())
 }

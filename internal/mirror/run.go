@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,9 +108,13 @@ func (r *runCopy) copyRun(ctx context.Context) error {
 	r.manifest.openManifest = r.openManifest
 	err = r.target.runWithIntent(ctx, r.manifest, r.directoryFiles,
 		func(condition objectio.Condition, renew renewer) error { return r.commitRun(ctx, condition, renew) })
-	if errors.Is(err, errRunIncomplete) && (r.lackingCount > 0) && r.isSavedManifest() {
-		r.manifest.stamp.isImmutable = r.manifest.source.IsImmutable
-		return r.putManifest(ctx)
+	if errors.Is(err, errRunIncomplete) && (r.lackingCount > 0) {
+		if r.isSavedManifest() {
+			r.manifest.stamp.isImmutable = r.manifest.source.IsImmutable
+			return r.putManifest(ctx)
+		}
+		// A removal deletes the manifest before its files.
+		return cmp.Or(r.confirmSource(ctx, r.manifest.source), err)
 	}
 	if err == nil {
 		r.status.updateCounters(func(s *Status) { s.CopiedRunCount++ })
@@ -133,7 +138,12 @@ func (r *runCopy) openManifest(ctx context.Context) (io.ReadCloser, error) {
 	return r.openLimitedObject(ctx, r.manifest.source)
 }
 
+// putManifest confirms the source first. Hours may have passed, and the source may have removed the run and its files.
 func (r *runCopy) putManifest(ctx context.Context) error {
+	err := r.confirmSource(ctx, r.manifest.source)
+	if err != nil {
+		return err
+	}
 	return r.putContent(ctx, r.manifest, func() (io.ReadCloser, error) { return r.openManifest(ctx) })
 }
 
@@ -147,7 +157,7 @@ func (r *runCopy) forEachWindow(
 	}
 	defer reader.Close()
 	var window []runs.ManifestFile
-	isManifest, err = runs.VisitManifestFiles(reader, r.manifest.source.Size, func(file runs.ManifestFile) (err error) {
+	isManifest, err = visitManifestFiles(reader, r.manifest.source, func(file runs.ManifestFile) (err error) {
 		window = append(window, file)
 		if len(window) == runWindowCount {
 			err = process(ctx, window)
@@ -249,11 +259,12 @@ func (r *runCopy) recordDirectories(_ context.Context, files []runs.ManifestFile
 func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) error {
 	r.windowVersions = make(map[string]uint64, len(files))
 	files = slices.DeleteFunc(files, func(file runs.ManifestFile) bool {
-		isTooLong := len(r.directory)+len(file.Path) > objectio.MaxKeyBytes
-		if isTooLong {
+		// No manifest can hold its own checksum.
+		isImpossible := (len(r.directory)+len(file.Path) > objectio.MaxKeyBytes) || (file.Path == runs.ManifestName)
+		if isImpossible {
 			r.recordLacking(file)
 		}
-		return isTooLong
+		return isImpossible
 	})
 	for _, file := range files {
 		r.locks.waitForKey(ctx, r.directory+file.Path)
@@ -370,11 +381,6 @@ func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, r
 	if (err == nil) && (renew != nil) && !renewsEarly {
 		_, err = r.forEachWindow(ctx, renewFiles)
 	}
-	if err != nil {
-		return err
-	}
-	// Hours may have passed, and a run that the source has removed would block its successor.
-	err = r.confirmSource(ctx, r.manifest.source)
 	if err != nil {
 		return err
 	}

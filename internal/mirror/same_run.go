@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"regexp"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -47,7 +48,32 @@ func (m *Mirror) describeSameRun(ctx context.Context, source objectio.ObjectInfo
 		return false, err
 	}
 	defer sourceReader.Close()
-	return runs.VisitManifestFiles(sourceReader, source.Size, func(runs.ManifestFile) error { return nil })
+	return visitManifestFiles(sourceReader, source, func(runs.ManifestFile) error { return nil })
+}
+
+// isListedAtSource reports whether a manifest that the mirror copies lists the bytes of the nested manifest source.
+func (m *Mirror) isListedAtSource(ctx context.Context, source objectio.ObjectInfo) (isListed bool, _ error) {
+	for directory := range runfence.ListDirectories(source.Key) {
+		key := directory + runs.ManifestName
+		if (key == source.Key) || !strings.HasPrefix(key, m.options.Prefix) {
+			continue
+		}
+		err := m.visitSourceManifest(ctx, key, func(file runs.ManifestFile) error {
+			isListed = isListed ||
+				((file.Path == source.Key[len(directory):]) && mayHoldFile(targetObject{ObjectInfo: source}, file))
+			return nil
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	return isListed, nil
+}
+
+func visitManifestFiles(
+	content io.Reader, info objectio.ObjectInfo, visit func(runs.ManifestFile) error,
+) (isManifest bool, _ error) {
+	return runs.VisitManifestFiles(content, info.Size, visit)
 }
 
 func hashWithoutVersions(manifest io.Reader) (xxh3.Uint128, error) {

@@ -13,6 +13,9 @@ import (
 // stampName is the metadata entry of a stamp: system metadata in a cluster, and user metadata in an S3 store.
 const stampName = "cpstore-mirror"
 
+// layoutName is the user metadata entry that binds a stamp to the content in an S3 store; see encodeLayout.
+const layoutName = "cpstore-mirror-layout"
+
 const (
 	stampFormat     = "1 %x %d %x %x %t"
 	stampFieldCount = 6
@@ -29,7 +32,19 @@ type stamp struct {
 
 // computeOrigin identifies one incarnation of a bucket, and is never 0.
 func computeOrigin(clusterID string, bucket objectio.BucketInfo) uint64 {
-	return xxh3.HashString(fmt.Sprintf("%s/%s/%d", clusterID, bucket.Name, bucket.CreatedAt.UnixMilli())) | 1
+	return computeOriginAt(clusterID, bucket.Name, bucket.CreatedAt.UnixMilli())
+}
+
+func computeOriginAt(clusterID, bucket string, createdUnixMs int64) uint64 {
+	return xxh3.HashString(fmt.Sprintf("%s/%s/%d", clusterID, bucket, createdUnixMs)) | 1
+}
+
+// getVersionAt returns the version, or 0 if the stamp names another origin.
+func (s stamp) getVersionAt(origin uint64) uint64 {
+	if s.origin != origin {
+		return 0
+	}
+	return s.version
 }
 
 // computeBinding invalidates a stamp that a tool has copied to another key, or kept while it changed the size.
@@ -45,8 +60,11 @@ func (s stamp) encode(info objectio.ObjectInfo) string {
 	return fmt.Sprintf(stampFormat, s.origin, s.version, computeBinding(info), checksum, s.isImmutable)
 }
 
-// decodeStamp returns the zero stamp unless info has a valid one.
+// decodeStamp returns the zero stamp unless info has a valid one, and the mirror has made that version current.
 func decodeStamp(info objectio.ObjectInfo) stamp {
+	if objectio.IsRestoredVersion(info) {
+		return stamp{}
+	}
 	text := info.SystemMetadata[stampName]
 	if text == "" {
 		text = info.UserMetadata[stampName]

@@ -57,6 +57,8 @@ type status struct {
 	// pendingTimes holds the time of the oldest commit of each piece of work.
 	pendingTimes map[*time.Time]bool
 	problems     map[string]*problem
+	// sweepProblems holds the copies that the latest sweep could not check or delete.
+	sweepProblems []runs.RunProblem
 	// droppedCount counts the problems beyond maxProblemCount. droppedTime is the oldest commit of their failures.
 	droppedCount int
 	droppedTime  time.Time
@@ -96,6 +98,16 @@ func (s *status) updateCounters(update func(*Status)) {
 
 // recordDelete counts a deleted copy.
 func (s *status) recordDelete() { s.updateCounters(func(s *Status) { s.DeletedObjectCount++ }) }
+
+func (s *status) recordSweepProblems(problems []runs.RunProblem) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(problems) > 0 {
+		s.logger.Warn("obsolete copies are kept", "count", len(problems), "key", problems[0].Path,
+			"error", problems[0].Err)
+	}
+	s.sweepProblems = problems
+}
 
 // recordResults adds or removes the problem of each item.
 func (s *status) recordResults(items []*item) {
@@ -169,6 +181,13 @@ func (s *status) getSnapshot() Status {
 			oldestTime = selectEarlier(oldestTime, p.committedAt)
 		}
 	}
+	for _, p := range s.sweepProblems {
+		if isConflict(p.Err) {
+			snapshot.ConflictCount++
+		} else {
+			snapshot.FailureCount++
+		}
+	}
 	if !oldestTime.IsZero() {
 		snapshot.Lag = max(s.readTime().Sub(oldestTime), 0)
 	}
@@ -180,19 +199,27 @@ func (s *status) describeProblems() error {
 	items := s.selectProblems(func(*problem) bool { return true })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(items)+s.droppedCount == 0 {
+	problems := slices.Clone(s.sweepProblems)
+	for _, it := range items {
+		problems = append(problems, runs.RunProblem{Path: it.key, Err: it.err})
+	}
+	if len(problems)+s.droppedCount == 0 {
 		return nil
 	}
-	failure := &runs.RunError{Err: fmt.Errorf("%d keys are not mirrored", len(items)+s.droppedCount)}
-	hasOnlyConflicts, hasOutage := s.droppedTime.IsZero(), false
-	for _, it := range items {
-		failure.Problems = append(failure.Problems, runs.RunProblem{Path: it.key, Err: it.err})
-		hasOnlyConflicts = hasOnlyConflicts && (isConflict(it.err) || errors.Is(it.err, objectio.ErrPreconditionFailed))
-		hasOutage = hasOutage || isOutage(it.err)
+	slices.SortStableFunc(problems, func(a, b runs.RunProblem) int { return cmp.Compare(a.Path, b.Path) })
+	failure := &runs.RunError{
+		Err: fmt.Errorf("%d keys are not mirrored", len(problems)+s.droppedCount), Problems: problems,
 	}
-	if hasOnlyConflicts {
+	hasOnlyConflicts := s.droppedTime.IsZero()
+	var hasOutage bool
+	for _, p := range problems {
+		hasOnlyConflicts = hasOnlyConflicts && (isConflict(p.Err) || errors.Is(p.Err, objectio.ErrPreconditionFailed))
+		hasOutage = hasOutage || isOutage(p.Err)
+	}
+	switch {
+	case hasOnlyConflicts:
 		failure.Err = fmt.Errorf("%w: %w", objectio.ErrPreconditionFailed, failure.Err)
-	} else if hasOutage {
+	case hasOutage:
 		failure.Err = fmt.Errorf("%w: %w", objectio.ErrUnavailable, failure.Err)
 	}
 	return failure

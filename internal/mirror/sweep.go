@@ -3,41 +3,38 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
-const (
-	// maxAbsenceCount bounds Mirror.absenceTimes. The delay of a further copy starts once there is room.
-	maxAbsenceCount = 12_000_000
-	// absenceRecordBytes is the size of an element in the state file: its key and its value, little-endian.
-	absenceRecordBytes = 16
-)
-
 // sweep is the state of one search for obsolete copies. A copy is obsolete if the source lacks its key,
-// or if it is immutable and the source has other content.
+// or if the source has other content and the copy is immutable or a manifest.
 type sweep struct {
 	*Mirror
 	// foundTimes becomes Mirror.absenceTimes.
 	foundTimes map[uint64]int64
 	// dueManifestKeys and hasDueFiles describe the copies whose delay has passed.
-	dueManifestKeys         []string
-	hasDueFiles             bool
-	pendingCount, keptCount int64
+	dueManifestKeys []string
+	hasDueFiles     bool
+	// atRiskCount counts the due copies whose originals a recovery of the source may have lost.
+	pendingCount, atRiskCount int64
+	// problems holds up to maxProblemCount due copies that could not be checked or deleted.
+	problems []runs.RunProblem
+}
+
+// obsoleteCopy is a delete, with the source's latest removal of its content, or 0 if the source has no record of one.
+type obsoleteCopy struct {
+	*change
+	removalIndex uint64
 }
 
 // sweepTarget deletes the copies that have been obsolete for the delay: the manifests first, the outermost first.
@@ -53,10 +50,6 @@ func (m *Mirror) sweepTarget(ctx context.Context) error {
 	}
 	m.absenceTimes = s.foundTimes
 	m.status.updateCounters(func(status *Status) { status.PendingDeleteCount = s.pendingCount })
-	if s.keptCount > 0 {
-		m.options.Logger.Warn("copies are not deleted, since a recovery of the source may have lost their originals",
-			"count", s.keptCount)
-	}
 	err = m.saveAbsenceTimes(ctx)
 	slices.SortFunc(s.dueManifestKeys, func(a, b string) int {
 		return cmp.Compare(strings.Count(a, "/"), strings.Count(b, "/"))
@@ -69,10 +62,18 @@ func (m *Mirror) sweepTarget(ctx context.Context) error {
 			return s.deleteDueCopies(ctx, slices.DeleteFunc(keys, runfence.IsManifestKey))
 		})
 	}
+	if s.atRiskCount > 0 {
+		m.options.Logger.Warn("copies are not deleted, since a recovery of the source may have lost their originals",
+			"count", s.atRiskCount)
+	}
+	if err == nil {
+		m.status.recordSweepProblems(s.problems)
+	}
 	return err
 }
 
-// forEachCandidateBatch passes the target's keys that the source lacks, or whose immutable copy is a conflict.
+// forEachCandidateBatch passes the target's keys that the source lacks, whose immutable copy is a conflict, or that are
+// named like a manifest. So the conflicts of a run's files, which are bounded, cannot displace its manifest.
 func (s *sweep) forEachCandidateBatch(ctx context.Context, process func(context.Context, []string) error) error {
 	isBlocked := map[string]bool{}
 	for _, it := range s.status.selectProblems(func(p *problem) bool { return errors.Is(p.err, errImmutableCopy) }) {
@@ -88,7 +89,7 @@ func (s *sweep) forEachCandidateBatch(ctx context.Context, process func(context.
 		}
 		var candidates []string
 		for index, key := range keys {
-			if (states[index].Info.Version == 0) || isBlocked[key] {
+			if (states[index].Info.Version == 0) || isBlocked[key] || runfence.IsManifestKey(key) {
 				candidates = append(candidates, key)
 			}
 		}
@@ -122,80 +123,83 @@ func (s *sweep) listTargetBatches(ctx context.Context) iter.Seq2[[]string, error
 	}
 }
 
-// findObsoleteCopies counts a copy instead, if the source may have lost it.
-func (s *sweep) findObsoleteCopies(ctx context.Context, keys []string) (obsolete []targetObject, _ error) {
+func (s *sweep) findObsoleteCopies(ctx context.Context, keys []string) (obsolete []obsoleteCopy, _ error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	states, objects, err := s.lookUpBothSites(ctx, keys, false)
+	objects, err := s.target.lookUpObjects(ctx, keys)
 	if err != nil {
-		return nil, err
+		return nil, wrapSiteError("target", err)
 	}
-	isAtRisk, err := s.newRecoveryCheck(ctx)
+	states, err := s.lookUpSource(ctx, keys, objectio.LookupBatchOptions{IncludesMetadata: true, IncludesRemovals: true})
 	if err != nil {
 		return nil, err
 	}
 	for index, object := range objects {
-		if object.stamp.origin != s.origin {
+		if !s.isOwnCopy(object) {
 			continue
 		}
-		if states[index].Info.Version != 0 {
-			_, err := s.decideAction(ctx, states[index].Info, object)
-			if !errors.Is(err, errImmutableCopy) {
-				continue
-			}
+		source, removal := states[index].Info, states[index].Removal
+		c := s.decideAction(ctx, source, object)
+		if c.err != nil {
+			s.recordKeptCopy(object.Key, c.err)
+			continue
 		}
-		if isAtRisk(object) {
-			s.keptCount++
-		} else {
-			obsolete = append(obsolete, object)
+		isBlocking := c.removesContent() && !c.isOptional && (object.IsImmutable || runfence.IsManifestKey(object.Key))
+		if (source.Version != 0) && !isBlocking {
+			continue
 		}
+		c.action = deleteObject
+		checksum, _ := object.getRecordedChecksum()
+		// A run that is often published with further changes must still replace its first copy.
+		if (source.Version != 0) && (removal.Checksum != checksum) {
+			removal.Index = 0
+		}
+		obsolete = append(obsolete, obsoleteCopy{c, removal.Index})
 	}
 	return obsolete, nil
 }
 
-// newRecoveryCheck follows a lookup at the source. isAtRisk reports whether a recovery of the source may be the
-// reason why that lookup did not find the version of which an object is a copy.
-func (m *Mirror) newRecoveryCheck(ctx context.Context) (isAtRisk func(targetObject) bool, _ error) {
-	view, err := m.source.RefreshView(ctx)
-	if err != nil {
-		return nil, wrapSiteError("source", err)
-	}
-	bucket, err := m.source.GetBucket(ctx, m.options.Bucket)
-	if err != nil {
-		return nil, wrapSiteError("source", err)
-	}
-	return func(object targetObject) bool {
-		version := object.stamp.version
-		copied := objectio.ObjectInfo{
-			Bucket: m.options.Bucket, Key: object.Key, Version: version, VersionID: objectio.VersionID(version),
-		}
-		return (computeOrigin(m.clusterID, bucket) != m.origin) || objectio.MayPredateRecovery(view, copied)
-	}, nil
-}
-
+// hashCopy changes with each write and each renewal of object, which show that the source had its content again.
 func hashCopy(object targetObject) uint64 {
-	return xxh3.HashStringSeed(object.Key, object.stamp.version)
+	return xxh3.HashString(fmt.Sprintln(object.Key, object.stamp.version, object.Version, object.renewalIndex))
 }
 
-func (s *sweep) isDue(object targetObject) bool {
-	foundTime, isFound := s.absenceTimes[hashCopy(object)]
+func (o obsoleteCopy) hashRemoval() uint64 {
+	return xxh3.HashStringSeed(fmt.Sprint(o.removalIndex), hashCopy(o.object))
+}
+
+// getFoundTime returns the start of the delay. A removal that no sweep has seen shows that the content had returned.
+func (s *sweep) getFoundTime(o obsoleteCopy) (unixMs int64, isFound bool) {
+	unixMs, isFound = s.absenceTimes[hashCopy(o.object)]
+	_, isRemovalSeen := s.absenceTimes[o.hashRemoval()]
+	return unixMs, isFound && (isRemovalSeen || (o.removalIndex == 0))
+}
+
+func (s *sweep) isDue(o obsoleteCopy) bool {
+	foundTime, isFound := s.getFoundTime(o)
 	return isFound && (s.status.readTime().UnixMilli()-foundTime >= s.options.DeleteDelay.Milliseconds())
 }
 
 func (s *sweep) recordObsoleteCopies(ctx context.Context, keys []string) error {
 	obsolete, err := s.findObsoleteCopies(ctx, keys)
 	now := s.status.readTime().UnixMilli()
-	for _, object := range obsolete {
-		hash := hashCopy(object)
+	for _, o := range obsolete {
+		foundTime, isFound := s.getFoundTime(o)
+		if !isFound {
+			foundTime = now
+		}
 		if len(s.foundTimes) < maxAbsenceCount {
-			s.foundTimes[hash] = cmp.Or(s.absenceTimes[hash], now)
+			s.foundTimes[hashCopy(o.object)] = foundTime
+			if o.removalIndex != 0 {
+				s.foundTimes[o.hashRemoval()] = foundTime
+			}
 		}
 		switch {
-		case !s.isDue(object):
+		case !s.isDue(o):
 			s.pendingCount++
-		case runfence.IsManifestKey(object.Key):
-			s.dueManifestKeys = append(s.dueManifestKeys, object.Key)
+		case runfence.IsManifestKey(o.object.Key):
+			s.dueManifestKeys = append(s.dueManifestKeys, o.object.Key)
 		default:
 			s.hasDueFiles = true
 		}
@@ -205,84 +209,70 @@ func (s *sweep) recordObsoleteCopies(ctx context.Context, keys []string) error {
 
 // deleteDueCopies compares keys again, since a delete must follow its observation.
 func (s *sweep) deleteDueCopies(ctx context.Context, keys []string) error {
-	objects, err := s.findObsoleteCopies(ctx, keys)
-	objects = slices.DeleteFunc(objects, func(object targetObject) bool {
-		// Reading each file of a run back would cost as much as its copy.
-		return !s.isDue(object) || (!object.IsImmutable && (s.verifyStamp(ctx, object) != nil))
-	})
-	if len(objects) == 0 {
+	obsolete, err := s.findObsoleteCopies(ctx, keys)
+	if err != nil {
 		return err
 	}
+	var changes []*change
+	for _, o := range obsolete {
+		if s.isDue(o) {
+			changes = append(changes, o.change)
+		}
+	}
+	err = s.checkReplaceable(ctx, changes...)
+	if err != nil {
+		return err
+	}
+	var objects []targetObject
+	for _, c := range changes {
+		if c.err == nil {
+			objects = append(objects, c.object)
+		} else {
+			s.recordKeptCopy(c.object.Key, c.err)
+		}
+	}
+	if len(objects) == 0 {
+		return nil
+	}
 	errorsByKey, err := s.target.deleteObjects(ctx, objects)
+	if errors.Is(err, objectio.ErrPermissionDenied) {
+		// A manifest above the keys may not be fenced.
+		for _, object := range objects {
+			s.recordKeptCopy(object.Key, convertRefusal(err))
+		}
+		return nil
+	}
 	err = errors.Join(wrapSiteError("target", err), s.restoreCurrentKeys(ctx, objects))
 	if err != nil {
 		return err
 	}
-	for key, deleteErr := range errorsByKey {
-		switch {
-		case deleteErr == nil:
+	for key, err := range errorsByKey {
+		if err == nil {
 			s.status.recordDelete()
-		case !errors.Is(deleteErr, runs.ErrFileIsListed) && !isRace(deleteErr):
-			err = fmt.Errorf("delete %q at the target: %w", key, deleteErr)
+		} else {
+			s.recordKeptCopy(key, convertRefusal(err))
 		}
 	}
-	return err
+	return nil
 }
 
-// restoreCurrentKeys follows the deletes of objects in an S3 store, where a late one can remove a newer copy.
-// It compares their keys, and so copies those that the source holds now.
-func (s *sweep) restoreCurrentKeys(ctx context.Context, objects []targetObject) error {
-	if s.isTargetCluster() {
-		return nil
+// recordKeptCopy reports a due copy, unless it is kept by design, or the comparison of its key reports the conflict.
+func (s *sweep) recordKeptCopy(key string, err error) {
+	switch {
+	case errors.Is(err, errSourceIsOlder):
+		s.atRiskCount++
+	case errors.Is(err, runs.ErrFileIsListed), errors.Is(err, errWriteOnce), errors.Is(err, errForeignObject):
+	case !isRace(err) && (len(s.problems) < maxProblemCount):
+		s.problems = append(s.problems, runs.RunProblem{Path: key, Err: fmt.Errorf("it is not deleted: %w", err)})
 	}
+}
+
+// restoreCurrentKeys follows the deletes of objects, and copies those keys that the source holds now.
+// In an S3 store, a late delete can even remove a newer copy.
+func (s *sweep) restoreCurrentKeys(ctx context.Context, objects []targetObject) error {
 	d := s.newDispatcher(ctx, s.isFollowing)
 	for _, object := range objects {
 		d.addItem(&item{key: object.Key})
 	}
 	return d.finishItems(ctx)
-}
-
-func (m *Mirror) getStatePath() string {
-	identity := fmt.Sprintln(m.origin, m.targetBucket, m.options.Prefix, m.options.ShareIndex, m.options.ShareCount)
-	return filepath.Join(m.options.StateDirectory, fmt.Sprintf("%016x.deletes", xxh3.HashString(identity)))
-}
-
-func (m *Mirror) loadAbsenceTimes() error {
-	if (m.absenceTimes != nil) || (m.options.StateDirectory == "") {
-		return nil
-	}
-	encoded, err := os.ReadFile(m.getStatePath())
-	if (err != nil) && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	m.absenceTimes = map[uint64]int64{}
-	// A damaged file only restarts the delays.
-	records, sum := encoded[:max(len(encoded)-8, 0)], encoded[max(len(encoded)-8, 0):]
-	if (len(encoded)%absenceRecordBytes != 8) || (binary.LittleEndian.Uint64(sum) != xxh3.Hash(records)) {
-		return nil
-	}
-	for record := range slices.Chunk(records, absenceRecordBytes) {
-		m.absenceTimes[binary.LittleEndian.Uint64(record)] = int64(binary.LittleEndian.Uint64(record[8:]))
-	}
-	return nil
-}
-
-// saveAbsenceTimes writes the records, and then their checksum.
-func (m *Mirror) saveAbsenceTimes(ctx context.Context) error {
-	if m.options.StateDirectory == "" {
-		return nil
-	}
-	var encoded []byte
-	for hash, foundTime := range m.absenceTimes {
-		encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, hash), uint64(foundTime))
-	}
-	encoded = binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded))
-	err := os.MkdirAll(m.options.StateDirectory, 0o700)
-	if err != nil {
-		return err
-	}
-	return localfile.WriteFile(ctx, m.getStatePath(), func(file *os.File, _ bool) error {
-		_, err := file.Write(encoded)
-		return err
-	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 )
 
 // Target is a store that receives a bucket. Its errors hold the sentinels of package objectio.
@@ -27,12 +28,16 @@ type Target interface {
 	lookUpContents(ctx context.Context, keys []string) ([]targetObject, error)
 	// openObject fails with ErrPreconditionFailed if object has been replaced.
 	openObject(ctx context.Context, object targetObject) (io.ReadCloser, error)
+	// openManifest reads the current object of key. It fails with ErrNotFound only if the key is known to be absent.
+	openManifest(ctx context.Context, key string) (io.ReadCloser, objectio.ObjectInfo, error)
+	// fetchView returns the current map of a cluster, and nil for an S3 store.
+	fetchView(ctx context.Context) (*clustermap.View, error)
 	// putObject commits only after source has returned io.EOF.
 	// It fails with ErrPreconditionFailed unless the key still has the state w.previous.
 	putObject(ctx context.Context, w *write, source io.Reader) error
 	// putSmallObjects is putObject for writes that have their content. It sets the error of each item.
 	putSmallObjects(ctx context.Context, writes []*write)
-	// updateAttributes gives object the tags and the immutability of source.
+	// updateAttributes gives object the tags and the immutability of source. A cluster also renews object.
 	updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error
 	// runWithIntent is runs.Client.RunWithIntent. If the store has no renewals, commit gets a nil renewer.
 	runWithIntent(
@@ -93,6 +98,8 @@ type write struct {
 	// openManifest is set for runWithIntent. parts is set once the upload has the content.
 	openManifest func(context.Context) (io.ReadCloser, error)
 	parts        []types.CompletedPart
+	// keepsContent means that previous has the bytes of source.
+	keepsContent bool
 	// isFenced makes an S3 store create even a small object with an upload, which a delete of the key aborts.
 	isFenced bool
 	// confirmSource fails unless source is still the current version.
@@ -106,6 +113,7 @@ func (w *write) copyMetadata() (userMetadata, systemMetadata map[string]string) 
 	userMetadata = maps.Collect(maps.All(w.source.UserMetadata))
 	systemMetadata = maps.Collect(maps.All(w.source.SystemMetadata))
 	delete(userMetadata, stampName)
+	delete(userMetadata, layoutName)
 	delete(systemMetadata, stampName)
 	if (w.source.PartCount > 0) && (systemMetadata["x-amz-checksum-type"] != "FULL_OBJECT") {
 		maps.DeleteFunc(systemMetadata, func(name, _ string) bool { return strings.HasPrefix(name, "x-amz-checksum-") })

@@ -17,6 +17,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -96,6 +97,28 @@ func (t *clusterTarget) lookUpBatch(
 
 func (t *clusterTarget) openObject(ctx context.Context, object targetObject) (io.ReadCloser, error) {
 	return t.objects.Get(ctx, t.bucket.Name, object.Key, objectio.GetOptions{IfVersion: object.Version})
+}
+
+func (t *clusterTarget) openManifest(ctx context.Context, key string) (io.ReadCloser, objectio.ObjectInfo, error) {
+	reader, err := t.objects.Get(ctx, t.bucket.Name, key, objectio.GetOptions{})
+	if err == nil {
+		return reader, reader.Info(), nil
+	}
+	if errors.Is(err, objectio.ErrPermissionDenied) {
+		// A grant below the manifest's directory suffices to learn that it is absent.
+		member := &protocol.FenceMember{Key: key, Fence: &protocol.FenceManifest{KeepsIntent: true}}
+		fences, fenceErr := t.objects.FenceBatch(ctx, t.bucket.Name, []*protocol.FenceMember{member})
+		if fenceErr != nil {
+			err = fenceErr
+		} else if fences[0].GetVersion() == 0 {
+			err = objectio.ErrNotFound
+		}
+	}
+	return nil, objectio.ObjectInfo{}, err
+}
+
+func (t *clusterTarget) fetchView(ctx context.Context) (*clustermap.View, error) {
+	return t.objects.RefreshView(ctx)
 }
 
 func buildPutOptions(w *write) objectio.PutOptions {
@@ -211,14 +234,9 @@ func (t *clusterTarget) putPlan(
 }
 
 func (t *clusterTarget) updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error {
-	if source.IsImmutable && !object.IsImmutable {
-		err := t.renewObjects(ctx, []string{object.Key}, []uint64{object.Version})
-		if err != nil {
-			return err
-		}
-	}
-	if maps.Equal(object.Tags, source.Tags) {
-		return nil
+	err := t.renewVersions(ctx, []string{object.Key}, []uint64{object.Version}, source.IsImmutable)
+	if (err != nil) || maps.Equal(object.Tags, source.Tags) {
+		return err
 	}
 	return t.objects.SetTags(ctx, t.bucket.Name, object.Key, source.Tags)
 }
@@ -234,11 +252,17 @@ func (t *clusterTarget) runWithIntent(
 func (*clusterTarget) abortReplacements(context.Context, []string) error { return nil }
 
 func (t *clusterTarget) renewObjects(ctx context.Context, keys []string, versions []uint64) error {
+	return t.renewVersions(ctx, keys, versions, true)
+}
+
+func (t *clusterTarget) renewVersions(
+	ctx context.Context, keys []string, versions []uint64, makesImmutable bool,
+) error {
 	members := make([]*protocol.RenewMember, len(keys))
 	for index, key := range keys {
 		members[index] = &protocol.RenewMember{Key: key, Version: versions[index]}
 	}
-	isRenewed, err := t.objects.RenewBatch(ctx, t.bucket.Name, members, true)
+	isRenewed, err := t.objects.RenewBatch(ctx, t.bucket.Name, members, makesImmutable)
 	if (err == nil) && slices.Contains(isRenewed, false) {
 		return fmt.Errorf("%w: %q was replaced or deleted at the target",
 			objectio.ErrPreconditionFailed, keys[slices.Index(isRenewed, false)])

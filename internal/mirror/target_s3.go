@@ -12,15 +12,21 @@ import (
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 )
+
+// writeOnceHeader is in the listings of a cpstore gateway.
+const writeOnceHeader = "X-Cpstore-Write-Once"
 
 // s3Target is any S3 store with conditional writes.
 type s3Target struct {
@@ -71,7 +77,12 @@ func (t *s3Target) openBucket(
 	}
 	// Unlike HeadBucket, a listing works with a grant on the prefix, and its error has a code.
 	listing := &s3.ListObjectsV2Input{Bucket: &t.bucket, Prefix: &prefix, MaxKeys: new(int32(1))}
-	_, err = t.client.ListObjectsV2(ctx, listing)
+	page, err := t.client.ListObjectsV2(ctx, listing)
+	bucket := targetBucket{location: t.config.Endpoint}
+	if err == nil {
+		response, isHTTP := awsmiddleware.GetRawResponse(page.ResultMetadata).(*smithyhttp.Response)
+		bucket.isWriteOnce = isHTTP && (response.Header.Get(writeOnceHeader) == "true")
+	}
 	if errors.Is(convertS3Error(err), objectio.ErrBucketNotFound) {
 		input := &s3.CreateBucketInput{Bucket: &t.bucket}
 		if t.config.Region != awssign.DefaultRegion {
@@ -83,7 +94,7 @@ func (t *s3Target) openBucket(
 			err = nil
 		}
 	}
-	return targetBucket{location: t.config.Endpoint}, convertS3Error(err)
+	return bucket, convertS3Error(err)
 }
 
 func (t *s3Target) listKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
@@ -112,6 +123,19 @@ func (t *s3Target) openObject(ctx context.Context, object targetObject) (io.Read
 	}
 	return output.Body, nil
 }
+
+func (t *s3Target) openManifest(ctx context.Context, key string) (io.ReadCloser, objectio.ObjectInfo, error) {
+	output, err := t.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &t.bucket, Key: &key})
+	if err != nil {
+		return nil, objectio.ObjectInfo{}, objectio.WrapError("get", t.bucket, key, convertS3Error(err))
+	}
+	return output.Body, objectio.ObjectInfo{
+		Bucket: t.bucket, Key: key, Size: aws.ToInt64(output.ContentLength),
+		SystemMetadata: map[string]string{"Content-Type": aws.ToString(output.ContentType)},
+	}, nil
+}
+
+func (*s3Target) fetchView(context.Context) (*clustermap.View, error) { return nil, nil }
 
 func (t *s3Target) putSmallObjects(ctx context.Context, writes []*write) {
 	isSent := make([]bool, len(writes))
@@ -168,18 +192,14 @@ func (t *s3Target) deleteObject(ctx context.Context, object targetObject) error 
 }
 
 func (t *s3Target) deleteObjects(ctx context.Context, objects []targetObject) (map[string]error, error) {
-	keys := make([]string, len(objects))
-	for index, object := range objects {
-		keys[index] = object.Key
-	}
-	isListed, err := t.fenceManifests(ctx, keys, nil)
+	isListed, err := t.fenceManifests(ctx, objects, nil)
 	if err != nil {
 		return nil, err
 	}
 	results := make([]error, len(objects))
 	err = t.forEachRequest(ctx, len(objects), func(ctx context.Context, index int) error {
 		results[index] = runs.ErrFileIsListed
-		if !isListed[keys[index]] {
+		if !isListed[objects[index].Key] {
 			results[index] = t.deleteObject(ctx, objects[index])
 		}
 		if errors.Is(results[index], objectio.ErrUnavailable) {
@@ -188,8 +208,8 @@ func (t *s3Target) deleteObjects(ctx context.Context, objects []targetObject) (m
 		return nil
 	})
 	errorsByKey := make(map[string]error, len(objects))
-	for index, key := range keys {
-		errorsByKey[key] = results[index]
+	for index, object := range objects {
+		errorsByKey[object.Key] = results[index]
 	}
 	return errorsByKey, err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -69,9 +68,6 @@ func (t *s3Target) uploadObject(ctx context.Context, w *write, source io.Reader)
 	return t.runWithUpload(ctx, w, func() (err error) {
 		if w.previous.isAbsent() {
 			err = w.confirmSource(ctx, w.source)
-		} else if w.source.Size > minPartBytes {
-			// This only spares the transfer.
-			err = t.checkUnlisted(ctx, w)
 		}
 		if err == nil {
 			w.parts, err = t.uploadParts(ctx, w, source)
@@ -124,76 +120,69 @@ func (t *s3Target) fenceReplacement(ctx context.Context, w *write) error {
 	return t.confirmObject(ctx, w.previous)
 }
 
-// checkUnlisted fails if w would give a file of a run other content than its manifest lists.
+// checkUnlisted fails if w would take a file from a run whose manifest has appeared since checkReplaceable.
 func (t *s3Target) checkUnlisted(ctx context.Context, w *write) error {
-	if w.previous.stamp.checksum == w.stamp.checksum {
+	if w.keepsContent {
 		return nil
 	}
-	isListed, err := t.fenceManifests(ctx, []string{w.key}, w)
+	isListed, err := t.fenceManifests(ctx, []targetObject{w.previous}, w)
 	if isListed[w.key] {
-		return fmt.Errorf("%w, and %w", errImmutableCopy, runs.ErrFileIsListed)
+		return errListedFile
 	}
 	return err
 }
 
-// fenceManifests aborts the uploads of the manifests above keys, and returns the set of the keys that a current one
-// lists with other content than that of replacement. replacement is nil for a delete, and keeps its upload otherwise.
+// fenceManifests aborts the uploads of the manifests above objects. It returns the set of the keys whose content a
+// current one lists, unless replacement has that content too. replacement is nil for a delete, and keeps its upload.
 func (t *s3Target) fenceManifests(
-	ctx context.Context, keys []string, replacement *write,
+	ctx context.Context, objects []targetObject, replacement *write,
 ) (isListed map[string]bool, _ error) {
 	var ownUploadID *string
 	if replacement != nil {
 		ownUploadID = replacement.uploadID
 	}
-	isListed = make(map[string]bool, len(keys))
-	directories := map[string]bool{}
-	for _, key := range keys {
-		isListed[key] = false
-		for directory := range runfence.ListDirectories(key) {
+	objectsByKey, directories := make(map[string]targetObject, len(objects)), map[string]bool{}
+	for _, object := range objects {
+		objectsByKey[object.Key] = object
+		for directory := range runfence.ListDirectories(object.Key) {
 			directories[directory] = true
 		}
 	}
+	isListed = map[string]bool{}
 	for directory := range directories {
-		manifestKey := directory + runs.ManifestName
-		err := t.abortUploads(ctx, manifestKey, ownUploadID)
-		if (err == nil) || t.isOutsideGrant(manifestKey, err) {
-			err = t.markListedKeys(ctx, directory, replacement, isListed)
-		}
-		if (err != nil) && !t.isOutsideGrant(manifestKey, err) {
-			return nil, fmt.Errorf("fence %q at the target: %w", manifestKey, err)
+		err := t.fenceManifest(ctx, directory+runs.ManifestName, ownUploadID, func(file runs.ManifestFile) error {
+			object, isSelected := objectsByKey[directory+file.Path]
+			isRepaired := (replacement != nil) && (file.Size == replacement.source.Size) &&
+				(file.Checksum == replacement.stamp.checksum)
+			if isSelected && mayHoldFile(object, file) && !isRepaired {
+				isListed[object.Key] = true
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("fence %q at the target: %w", directory+runs.ManifestName, err)
 		}
 	}
 	return isListed, nil
 }
 
-func (t *s3Target) isOutsideGrant(key string, err error) bool {
-	return errors.Is(err, objectio.ErrPermissionDenied) && !strings.HasPrefix(key, t.prefix)
-}
-
-// markListedKeys sets those elements of isListed that the manifest of directory lists, as fenceManifests describes.
-func (t *s3Target) markListedKeys(
-	ctx context.Context, directory string, replacement *write, isListed map[string]bool,
+// fenceManifest aborts the uploads of key but ownUploadID, and then visits the files of its current manifest, if any.
+func (t *s3Target) fenceManifest(
+	ctx context.Context, key string, ownUploadID *string, visit func(runs.ManifestFile) error,
 ) error {
-	input := &s3.GetObjectInput{Bucket: &t.bucket, Key: new(directory + runs.ManifestName)}
-	output, err := t.client.GetObject(ctx, input)
-	err = convertS3Error(err)
-	if errors.Is(err, objectio.ErrNotFound) {
+	err := t.abortUploads(ctx, key, ownUploadID)
+	if err != nil {
+		return err
+	}
+	reader, info, err := t.openManifest(ctx, key)
+	if isAbsentKey(err) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	defer output.Body.Close()
-	sizeBytes := aws.ToInt64(output.ContentLength)
-	_, err = runs.VisitManifestFiles(output.Body, sizeBytes, func(file runs.ManifestFile) error {
-		_, isSelected := isListed[directory+file.Path]
-		isRepaired := (replacement != nil) && (file.Size == replacement.source.Size) &&
-			(file.Checksum == replacement.stamp.checksum)
-		if isSelected && !isRepaired {
-			isListed[directory+file.Path] = true
-		}
-		return nil
-	})
+	defer reader.Close()
+	_, err = visitManifestFiles(reader, info, visit)
 	return err
 }
 

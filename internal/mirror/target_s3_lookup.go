@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"mime"
 	"net/url"
 	"slices"
 	"strings"
@@ -88,7 +89,9 @@ func (l *s3Lookup) lookUpAll(ctx context.Context) ([]targetObject, error) {
 			return l.listRange(ctx, ranges[index-len(parents)])
 		}
 		parent, err := l.lookUpObject(ctx, parents[index])
-		mayExist[index] = !parent.isAbsent() || ((err != nil) && !l.isOutsideGrant(parents[index], err))
+		// A store that enforces grants on prefixes hides no key of the prefix behind one outside it.
+		isOutsideGrant := errors.Is(err, objectio.ErrPermissionDenied) && !strings.HasPrefix(parents[index], l.prefix)
+		mayExist[index] = !parent.isAbsent() || ((err != nil) && !isOutsideGrant)
 		return nil
 	})
 	if err != nil {
@@ -222,7 +225,18 @@ func (t *s3Target) lookUpObject(ctx context.Context, key string) (targetObject, 
 	object := targetObject{ObjectInfo: objectio.ObjectInfo{
 		Bucket: t.bucket, Key: key, Version: 1, PartCount: 1, Size: aws.ToInt64(head.ContentLength),
 		ETag: aws.ToString(head.ETag), UserMetadata: head.Metadata,
+		SystemMetadata: map[string]string{
+			"Content-Type": aws.ToString(head.ContentType), "Content-Encoding": aws.ToString(head.ContentEncoding),
+			"Content-Language": aws.ToString(head.ContentLanguage), "Cache-Control": aws.ToString(head.CacheControl),
+			"Content-Disposition": aws.ToString(head.ContentDisposition), "Expires": aws.ToString(head.ExpiresString),
+		},
 	}}
+	for name, value := range object.UserMetadata {
+		decoded, err := new(mime.WordDecoder).DecodeHeader(value)
+		if err == nil {
+			object.UserMetadata[name] = decoded
+		}
+	}
 	if tagging != nil {
 		object.Tags = map[string]string{}
 		for _, tag := range tagging.TagSet {

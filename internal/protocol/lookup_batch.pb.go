@@ -36,6 +36,8 @@ type LookupBatchRequest struct {
 	LocatesContent bool `protobuf:"varint,6,opt,name=locates_content,json=locatesContent,proto3" json:"locates_content,omitempty"`
 	// Asks for the attributes and the tags of each object.
 	IncludesMetadata bool `protobuf:"varint,7,opt,name=includes_metadata,json=includesMetadata,proto3" json:"includes_metadata,omitempty"`
+	// Asks for the latest removal of each key. A server of v0.5.0 ignores it.
+	IncludesRemovals bool `protobuf:"varint,30,opt,name=includes_removals,json=includesRemovals,proto3" json:"includes_removals,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *LookupBatchRequest) GetIncludesMetadata() bool {
 	return false
 }
 
+func (x *LookupBatchRequest) GetIncludesRemovals() bool {
+	if x != nil {
+		return x.IncludesRemovals
+	}
+	return false
+}
+
 // LookupBatchResponse grants a read lease on each location, counted from when the request was sent.
 type LookupBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +202,10 @@ type LookupBatchResult struct {
 	StripeIndex uint32       `protobuf:"varint,5,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
 	HasMetadata bool         `protobuf:"varint,6,opt,name=has_metadata,json=hasMetadata,proto3" json:"has_metadata,omitempty"`
 	// Set for an absent key with includes_metadata.
-	RemovalMark   *RemovalMark `protobuf:"bytes,7,opt,name=removal_mark,json=removalMark,proto3" json:"removal_mark,omitempty"`
+	RemovalMark *RemovalMark `protobuf:"bytes,7,opt,name=removal_mark,json=removalMark,proto3" json:"removal_mark,omitempty"`
+	// With includes_removals: the log index of the key's latest removal as version, and the removed checksum if that is
+	// known. A shard records a removal for at least an hour, and while the newest retained entry is its delete marker.
+	Removal       *Object `protobuf:"bytes,30,opt,name=removal,proto3" json:"removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,12 +289,19 @@ func (x *LookupBatchResult) GetRemovalMark() *RemovalMark {
 	return nil
 }
 
+func (x *LookupBatchResult) GetRemoval() *Object {
+	if x != nil {
+		return x.Removal
+	}
+	return nil
+}
+
 var File_lookup_batch_proto protoreflect.FileDescriptor
 
 const file_lookup_batch_proto_rawDesc = "" +
 	"\n" +
 	"\x12lookup_batch.proto\x12\acpstore\x1a\x0emetadata.proto\x1a\fobject.proto\x1a\n" +
-	"span.proto\"\x96\x02\n" +
+	"span.proto\"\xc3\x02\n" +
 	"\x12LookupBatchRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vjoined_keys\x18\x02 \x01(\tR\n" +
@@ -292,11 +311,12 @@ const file_lookup_batch_proto_rawDesc = "" +
 	"\fis_run_check\x18\x05 \x01(\bR\n" +
 	"isRunCheck\x12'\n" +
 	"\x0flocates_content\x18\x06 \x01(\bR\x0elocatesContent\x12+\n" +
-	"\x11includes_metadata\x18\a \x01(\bR\x10includesMetadata\"\xa7\x01\n" +
+	"\x11includes_metadata\x18\a \x01(\bR\x10includesMetadata\x12+\n" +
+	"\x11includes_removals\x18\x1e \x01(\bR\x10includesRemovals\"\xa7\x01\n" +
 	"\x13LookupBatchResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cpstore.LookupBatchResultR\aresults\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xab\x02\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xd6\x02\n" +
 	"\x11LookupBatchResult\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12#\n" +
 	"\rhas_tombstone\x18\x02 \x01(\bR\fhasTombstone\x12\x1f\n" +
@@ -305,7 +325,8 @@ const file_lookup_batch_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\v2\x14.cpstore.LocatedSpanR\x04span\x12!\n" +
 	"\fstripe_index\x18\x05 \x01(\rR\vstripeIndex\x12!\n" +
 	"\fhas_metadata\x18\x06 \x01(\bR\vhasMetadata\x127\n" +
-	"\fremoval_mark\x18\a \x01(\v2\x14.cpstore.RemovalMarkR\vremovalMarkB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fremoval_mark\x18\a \x01(\v2\x14.cpstore.RemovalMarkR\vremovalMark\x12)\n" +
+	"\aremoval\x18\x1e \x01(\v2\x0f.cpstore.ObjectR\aremovalB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_lookup_batch_proto_rawDescOnce sync.Once
@@ -337,11 +358,12 @@ var file_lookup_batch_proto_depIdxs = []int32{
 	5, // 3: cpstore.LookupBatchResult.object:type_name -> cpstore.Object
 	6, // 4: cpstore.LookupBatchResult.span:type_name -> cpstore.LocatedSpan
 	7, // 5: cpstore.LookupBatchResult.removal_mark:type_name -> cpstore.RemovalMark
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 6: cpstore.LookupBatchResult.removal:type_name -> cpstore.Object
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_lookup_batch_proto_init() }

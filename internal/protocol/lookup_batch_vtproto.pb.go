@@ -30,6 +30,7 @@ func (m *LookupBatchRequest) CloneVT() *LookupBatchRequest {
 	r.IsRunCheck = m.IsRunCheck
 	r.LocatesContent = m.LocatesContent
 	r.IncludesMetadata = m.IncludesMetadata
+	r.IncludesRemovals = m.IncludesRemovals
 	if rhs := m.KeySizes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -94,6 +95,7 @@ func (m *LookupBatchResult) CloneVT() *LookupBatchResult {
 	r.StripeIndex = m.StripeIndex
 	r.HasMetadata = m.HasMetadata
 	r.RemovalMark = m.RemovalMark.CloneVT()
+	r.Removal = m.Removal.CloneVT()
 	if rhs := m.InlineData; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -141,6 +143,9 @@ func (this *LookupBatchRequest) EqualVT(that *LookupBatchRequest) bool {
 		return false
 	}
 	if this.IncludesMetadata != that.IncludesMetadata {
+		return false
+	}
+	if this.IncludesRemovals != that.IncludesRemovals {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -247,6 +252,9 @@ func (this *LookupBatchResult) EqualVT(that *LookupBatchResult) bool {
 	if !this.RemovalMark.EqualVT(that.RemovalMark) {
 		return false
 	}
+	if !this.Removal.EqualVT(that.Removal) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -286,6 +294,18 @@ func (m *LookupBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesRemovals {
+		i--
+		if m.IncludesRemovals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IncludesMetadata {
 		i--
@@ -461,6 +481,18 @@ func (m *LookupBatchResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Removal != nil {
+		size, err := m.Removal.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.RemovalMark != nil {
 		size, err := m.RemovalMark.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -558,6 +590,9 @@ func (m *LookupBatchRequest) SizeVT() (n int) {
 	if m.IncludesMetadata {
 		n += 2
 	}
+	if m.IncludesRemovals {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -620,6 +655,10 @@ func (m *LookupBatchResult) SizeVT() (n int) {
 	if m.RemovalMark != nil {
 		l = m.RemovalMark.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Removal != nil {
+		l = m.Removal.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -861,6 +900,26 @@ func (m *LookupBatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesMetadata = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesRemovals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesRemovals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1263,6 +1322,42 @@ func (m *LookupBatchResult) UnmarshalVT(dAtA []byte) error {
 				m.RemovalMark = &RemovalMark{}
 			}
 			if err := m.RemovalMark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Removal", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Removal == nil {
+				m.Removal = &Object{}
+			}
+			if err := m.Removal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

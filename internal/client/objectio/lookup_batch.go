@@ -29,11 +29,21 @@ type KeyState struct {
 	// had a version since the lookup, or a shard has been recovered. After an hour, the removal of any key of its shard
 	// may fail it too.
 	IfStillAbsent Condition
+	// Removal is set with IncludesRemovals, while the shard has a record of it.
+	Removal Removal
 
 	// inlineData or located may hold the content. The read lease of located lasts from requestedAt.
 	inlineData  []byte
 	located     *protocol.LocatedSpan
 	requestedAt time.Time
+}
+
+// Removal is the latest removal of a key's current version.
+type Removal struct {
+	// Index is that of its log entry.
+	Index uint64
+	// Checksum is that of the removed version, or zero if that is unknown.
+	Checksum Checksum
 }
 
 // LookupBatchOptions are the options of LookUpBatch.
@@ -43,6 +53,8 @@ type LookupBatchOptions struct {
 	LocatesContent bool
 	// IncludesMetadata fills the maps of KeyState.Info.
 	IncludesMetadata bool
+	// IncludesRemovals fills KeyState.Removal. It requires IncludesMetadata.
+	IncludesRemovals bool
 }
 
 // batchLookup is the state of one LookUpBatch in one incarnation of its bucket.
@@ -195,7 +207,7 @@ func (l *batchLookup) askServer(
 	request := &protocol.LookupBatchRequest{
 		BucketId: l.target.bucketID, DetectsTombstones: l.options.DetectsTombstones,
 		LocatesContent: l.options.LocatesContent, IsRunCheck: protocol.IsRunCheck(ctx),
-		IncludesMetadata: l.options.IncludesMetadata,
+		IncludesMetadata: l.options.IncludesMetadata, IncludesRemovals: l.options.IncludesRemovals,
 	}
 	request.EncodeKeys(keys)
 	response := &protocol.LookupBatchResponse{}
@@ -233,6 +245,8 @@ func (l *batchLookup) visitResult(
 		HasTombstone: result.HasTombstone, inlineData: result.InlineData, located: response.DecodeSpan(result),
 		requestedAt: requestedAt, RenewalIndex: result.Object.GetRenewalIndex(),
 	}
+	state.Removal.Index = result.Removal.GetVersion()
+	copy(state.Removal.Checksum[:], result.Removal.GetChecksum())
 	if result.RemovalMark != nil {
 		state.IfStillAbsent = Condition{IfAbsent: true, removalMark: result.RemovalMark, fenceMapEpoch: l.mapEpoch}
 	}

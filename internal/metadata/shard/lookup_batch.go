@@ -30,11 +30,14 @@ func (s *Shard) LookupBatch(
 	hasAbsentKey, err := runSnapshotQuery(s, db, func(r *reader) (hasAbsentKey bool, _ error) {
 		packs := map[string]*pack{}
 		var removalMark *protocol.RemovalMark
-		if request.IncludesMetadata {
+		if request.IncludesMetadata || request.IncludesRemovals {
 			removalMark = r.readRemovalMark()
 		}
 		for index, version := range r.readVersions(request.BucketId, keys) {
 			result := lookups[index].Result
+			if request.IncludesRemovals {
+				result.Removal = r.findLatestRemoval(request.BucketId, keys[index], removalMark.Period)
+			}
 			if version == nil {
 				hasAbsentKey = true
 				result.RemovalMark = removalMark

@@ -12,8 +12,8 @@ import (
 const removalPeriodMs = maxSessionAgeMs
 
 // makeRemovalKey has a fixed size, so that deleting an object with a long key frees space.
-func (t *transaction) makeRemovalKey(period uint64) rowKey {
-	return t.makeKey(tableRemovals).addUint64(period).addBucketID(t.command.BucketId).addKeyDigest(t.command.Key)
+func (r *reader) makeRemovalKey(period uint64, bucketID protocol.BucketID, key string) rowKey {
+	return r.makeKey(tableRemovals).addUint64(period).addBucketID(bucketID).addKeyDigest(key)
 }
 
 // beginRemovalRecords precedes an increase of the shard's revision to that of the command.
@@ -37,7 +37,7 @@ func (t *transaction) recordRemoval(removed *protocol.Object) {
 		return
 	}
 	period := t.state.ShardTimeMs / removalPeriodMs
-	key := t.makeRemovalKey(period)
+	key := t.makeRemovalKey(period, t.command.BucketId, t.command.Key)
 	t.cache.removals.addRow(period, key)
 	t.setRow(key, &protocol.Object{
 		Version:              t.index,
@@ -63,7 +63,7 @@ func (t *transaction) getFirstRemovalPeriod() uint64 {
 // findRemoval returns the latest record of the command's key, or nil. It reads nothing in a shard without removals.
 func (t *transaction) findRemoval() *protocol.Object {
 	for endPeriod := t.state.RemovalEndPeriod; endPeriod > t.getFirstRemovalPeriod(); endPeriod-- {
-		key := t.makeRemovalKey(endPeriod - 1)
+		key := t.makeRemovalKey(endPeriod-1, t.command.BucketId, t.command.Key)
 		if !t.cache.removals.mayHaveRow(endPeriod-1, key) {
 			continue
 		}
@@ -73,6 +73,33 @@ func (t *transaction) findRemoval() *protocol.Object {
 		}
 	}
 	return nil
+}
+
+// findLatestRemoval returns LookupBatchResult.removal, or nil. currentPeriod is that of the shard's time.
+func (r *reader) findLatestRemoval(bucketID protocol.BucketID, key string, currentPeriod uint64) *protocol.Object {
+	for _, period := range []uint64{currentPeriod, max(currentPeriod, 1) - 1} {
+		removal := &protocol.Object{}
+		if r.getRow(r.makeRemovalKey(period, bucketID, key), removal) {
+			return &protocol.Object{Version: removal.Version, Checksum: removal.Checksum}
+		}
+	}
+	// The newest entries of the history are the marker, and the version that it has removed.
+	var removal *protocol.Object
+	for position, value := range r.scanPrefix(r.makeHistoryPrefix(tableRetained, bucketID, key)) {
+		retained := &row.Retained{}
+		if !r.decodeRow(position, value, retained) {
+			break
+		}
+		entry := retained.Version.Object
+		if removal != nil {
+			removal.Checksum = entry.Checksum
+		}
+		if (removal != nil) || !entry.IsDeleteMarker {
+			break
+		}
+		removal = &protocol.Object{Version: entry.Version}
+	}
+	return removal
 }
 
 func (r *reader) readRemovalMark() *protocol.RemovalMark {

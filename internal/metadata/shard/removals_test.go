@@ -52,3 +52,40 @@ func TestRemovalMarkDetectsRemovalBelowRevision4(t *testing.T) {
 	r.putSinceMark("key", mark, protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED)
 	r.putSinceMark("key", r.readRemovalMark(), kindCommitted)
 }
+
+func TestLatestRemovalIsThatOfTheKeyUntilItsRowExpires(t *testing.T) {
+	r := newReplica(t)
+	findIndex := func(key string) uint64 {
+		removal, err := runSnapshotQuery(r.shard, r.db, func(r *reader) (*protocol.Object, error) {
+			return r.findLatestRemoval(testBucketID, key, r.readRemovalMark().Period), nil
+		})
+		require.NoError(t, err)
+		return removal.GetVersion()
+	}
+	for range 2 {
+		r.putObject("key")
+		expectedIndex := r.requireOutcome(kindCommitted, r.newDelete("key")).Version
+		require.Equal(t, expectedIndex, findIndex("key"))
+		r.advanceTime(removalPeriodMs)
+		require.Equal(t, expectedIndex, findIndex("key"))
+	}
+	require.Zero(t, findIndex("other"))
+	r.advanceTime(removalPeriodMs)
+	require.Zero(t, findIndex("key"))
+}
+
+func TestDeleteMarkerShowsLatestRemovalAfterItsRowHasExpired(t *testing.T) {
+	r := newReplica(t)
+	r.setPolicy(protocol.Versioning_VERSIONING_ENABLED, 10*removalPeriodMs)
+	r.requireOutcome(kindCommitted, r.newPutWithChecksum("key", "first"))
+	expectedIndex := r.requireOutcome(kindCommitted, r.newDelete("key")).Version
+	r.advanceTime(2 * removalPeriodMs)
+	require.Zero(t, r.countRemovals())
+	r.putObject("key")
+	removal, err := runSnapshotQuery(r.shard, r.db, func(r *reader) (*protocol.Object, error) {
+		return r.findLatestRemoval(testBucketID, "key", r.readRemovalMark().Period), nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, expectedIndex, removal.GetVersion())
+	require.Equal(t, "first", string(removal.GetChecksum()))
+}

@@ -1,0 +1,134 @@
+package mirror_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/mirror"
+)
+
+func (s *site) undeleteVersion(key string, versionID client.VersionID) {
+	s.t.Helper()
+	_, err := s.Undelete(s.t.Context(), bucket, key, client.UndeleteOptions{VersionID: versionID})
+	require.NoError(s.t, err)
+}
+
+func TestFailbackReportsEachChangeAtSecondSite(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		siteA.retainVersions()
+		keys := []string{"described", "promoted", "undeleted"}
+		for _, key := range keys {
+			siteA.putText(key, "right")
+		}
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		rightID := siteB.statKey("undeleted").VersionID
+		siteA.putText("promoted", "wrong")
+		siteA.putText("undeleted", "wrong")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+
+		metadata := map[string]string{"consent": "withdrawn"}
+		siteB.putWithOptions("described", "right", client.PutOptions{UserMetadata: metadata})
+		siteB.undeleteVersion("undeleted", rightID)
+		_, err := siteB.DeleteVersion(t.Context(), bucket, "promoted", siteB.statKey("promoted").VersionID,
+			client.DeleteVersionOptions{BypassesRetention: true})
+		require.NoError(t, err)
+		requireConflicts(siteA, siteB, mirror.Options{AdoptsEqualObjects: true}, keys...)
+		requireConflicts(siteB, siteA, mirror.Options{}, keys...)
+		requireCatchUp(siteB, siteA, mirror.Options{ReplacesConflicts: true})
+		requireCatchUp(siteA, siteB, mirror.Options{AdoptsEqualObjects: true})
+		for _, s := range []*site{siteA, siteB} {
+			require.Equal(t, metadata, s.statKey("described").UserMetadata)
+			s.requireText("promoted", "right")
+			s.requireText("undeleted", "right")
+		}
+	})
+}
+
+func TestUndeleteAfterFailbackIsMirrored(t *testing.T) {
+	runWithSites(t, func(_ *testing.T, siteB, siteA *site) {
+		siteB.retainVersions()
+		siteB.putText("key", "right")
+		requireCatchUp(siteB, siteA, mirror.Options{})
+		requireCatchUp(siteA, siteB, mirror.Options{AdoptsEqualObjects: true})
+		rightID := siteA.statKey("key").VersionID
+		siteA.putText("key", "wrong")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteA.undeleteVersion("key", rightID)
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteB.requireText("key", "right")
+	})
+}
+
+func TestFailbackRestoresWhatWasLostAndNotWhatWasDeleted(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		siteA.publishFiles("41", map[string]string{"a": "1"})
+		siteA.putText("repeated", "1")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteA.removeRun("41")
+		requireConflicts(siteB, siteA, mirror.Options{}, "41/a", "41/manifest.json")
+
+		restore := siteA.recoverFromBackup()
+		siteA.putText("lost", "1")
+		siteA.putText("repeated", "1")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		restore()
+		// The fragments of this version may have been reclaimed.
+		recoveredVersion := siteA.statKey("repeated").Version
+		requireConflicts(siteB, siteA, mirror.Options{}, "41/a", "41/manifest.json")
+		require.Equal(t, []string{"lost", "repeated"}, siteA.listKeys())
+		require.Greater(t, siteA.statKey("repeated").Version, recoveredVersion)
+		requireCatchUp(siteB, siteA, mirror.Options{ReplacesConflicts: true})
+		siteA.requireRun("41", "")
+	})
+}
+
+// After a partial recovery, the manifest's own version is not lost either, and the check of the runs removes it.
+func TestManifestOfLostFilesIsKeptAndRestored(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		restore := siteA.recoverFromBackup()
+		directory := siteA.publishFiles("42", map[string]string{"a": "1"})
+		manifest := siteA.requireAnyText("42/manifest.json")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteB.deleteKey("42/manifest.json")
+		restore()
+		siteA.putText("42/manifest.json", manifest)
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteA.deleteKey("42/manifest.json")
+
+		mirrorDeletes(siteA, siteB)
+		siteB.requireRun("42", directory)
+		requireCatchUp(siteB, siteA, mirror.Options{})
+		siteA.requireRun("42", directory)
+	})
+}
+
+func TestWriteAfterRecoveryReplacesNoLostVersion(t *testing.T) {
+	runWithEachTarget(t, func(t *testing.T, siteA, siteB *site) {
+		siteA.putText("intact", "1")
+		restore := siteA.recoverFromBackup()
+		siteA.putText("lost", "1")
+		siteA.putText("restored", "1")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		restore()
+		siteA.putText("intact", "2")
+		siteA.putText("lost", "2")
+		requireConflicts(siteA, siteB, mirror.Options{}, "lost")
+		siteB.requireText("intact", "2")
+		siteB.requireText("lost", "1")
+		requireCatchUp(siteA, siteB, mirror.Options{ReplacesConflicts: true})
+		siteB.requireText("lost", "2")
+		if siteB.usesS3 {
+			return
+		}
+
+		// Once both sites have a version again, it is mirrored like any other.
+		requireCatchUp(siteB, siteA, mirror.Options{})
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		require.Zero(t, requireCatchUp(siteB, siteA, mirror.Options{}).CopiedObjectCount)
+		siteA.putText("restored", "2")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteB.requireText("restored", "2")
+	})
+}
