@@ -300,8 +300,20 @@ func (s Step) RecordAnswerIfFast() {
 	if time.Since(s.startTime) <= targetDelay {
 		s.RecordAnswer(0)
 	} else {
+		s.RecordProgress()
 		s.ReleaseSlots()
 	}
+}
+
+// RecordProgress notes that a server works on the step, so that the operations behind it keep waiting.
+// It does not end the step, and may be called at any time.
+func (s Step) RecordProgress() {
+	if s.limiter == nil {
+		return
+	}
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.bound.answerTime = time.Now()
 }
 
 // ReleaseSlots ends a step whose latency says nothing about congestion.

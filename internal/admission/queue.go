@@ -2,19 +2,10 @@ package admission
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-)
-
-const (
-	// timeSlice is how long a request keeps its slot, if it calls Slot.YieldIfDue.
-	timeSlice = 500 * time.Microsecond
-	// slicePause follows each time slice in a contended queue. Unlike runtime.Gosched, a sleep also frees the core
-	// for the network poller, the garbage collector and other processes.
-	slicePause = time.Millisecond
 )
 
 // Caller describes the sender of a request. *rpc.Call implements it.
@@ -34,40 +25,30 @@ type Queue struct {
 	// or if a request of its key has waited for more than MaxDelay.
 	MaxQueuedCount int
 	MaxDelay       time.Duration
-	// HasOtherLoad, if set, reports whether requests of other kinds need the processors. It must not block.
-	HasOtherLoad func() bool
 
 	mutex       sync.Mutex
 	activeCount int
 	waiters     waiterQueue
 }
 
-// Slot is the permission of one request to run.
-type Slot struct {
-	queue  *Queue
-	caller Caller
-	isHeld bool
-	// arrivalTime is that of the request, and startTime that of its present time slice.
-	arrivalTime, startTime time.Time
-}
-
 // RunRequest waits for a slot and runs action. Without running it, it returns OVERLOADED,
 // or the error of ctx or of caller.CheckDeadline.
-func (q *Queue) RunRequest(ctx context.Context, caller Caller, action func(*Slot) error) error {
+func (q *Queue) RunRequest(ctx context.Context, caller Caller, action func() error) error {
 	queued, err := q.reserveSlot(caller.KeyID())
-	if err != nil {
-		return err
-	}
-	now := time.Now()
-	slot := &Slot{queue: q, caller: caller, isHeld: queued == nil, arrivalTime: now, startTime: now}
-	defer slot.releaseIfHeld()
 	if queued != nil {
-		err = slot.waitForTurn(ctx, queued)
+		err = q.waiters.waitForResult(ctx, &q.mutex, queued)
 	}
 	if err != nil {
 		return err
 	}
-	return action(slot)
+	defer q.releaseSlot()
+	if queued != nil {
+		err = caller.CheckDeadline()
+	}
+	if err != nil {
+		return err
+	}
+	return action()
 }
 
 // reserveSlot returns no waiter if a slot was free.
@@ -92,21 +73,7 @@ func (q *Queue) reserveSlot(keyID string) (*waiter, error) {
 	return q.waiters.addWaiter(keyID), nil
 }
 
-func (s *Slot) waitForTurn(ctx context.Context, queued *waiter) error {
-	err := s.queue.waiters.waitForResult(ctx, &s.queue.mutex, queued)
-	if err != nil {
-		return err
-	}
-	s.isHeld = true
-	s.startTime = time.Now()
-	return s.caller.CheckDeadline()
-}
-
-func (s *Slot) releaseIfHeld() {
-	if !s.isHeld {
-		return
-	}
-	q := s.queue
+func (q *Queue) releaseSlot() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.waiters.length > 0 {
@@ -114,34 +81,4 @@ func (s *Slot) releaseIfHeld() {
 	} else {
 		q.activeCount--
 	}
-}
-
-// YieldIfDue lets other goroutines, and the requests of other keys, run once timeSlice has passed.
-// A long request calls it often. After an error, which is one of RunRequest, the request must end.
-func (s *Slot) YieldIfDue(ctx context.Context) error {
-	if time.Since(s.startTime) < timeSlice {
-		return nil
-	}
-	q := s.queue
-	if q.isContended() {
-		time.Sleep(slicePause)
-	} else {
-		runtime.Gosched()
-	}
-	q.mutex.Lock()
-	// The request stays ahead of its key's others, so each key has at most MaxActiveCount unfinished requests.
-	queued := q.waiters.addResumingWaiter(s.caller.KeyID())
-	queued.startTime = s.arrivalTime
-	q.waiters.admitNextWaiter()
-	q.mutex.Unlock()
-	s.isHeld = false
-	return s.waitForTurn(ctx, queued)
-}
-
-// isContended reports whether the queue would keep its slots busy while other requests need the processors.
-func (q *Queue) isContended() bool {
-	q.mutex.Lock()
-	hasWaiters := q.waiters.length > 0
-	q.mutex.Unlock()
-	return hasWaiters && (q.HasOtherLoad != nil) && q.HasOtherLoad()
 }

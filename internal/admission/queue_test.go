@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,14 +21,14 @@ func (c *testCaller) KeyID() string        { return c.keyID }
 func (c *testCaller) CheckDeadline() error { return c.deadlineErr }
 
 // startRequest returns once the request runs, waits or has ended.
-func startRequest(ctx context.Context, queue *Queue, caller Caller, action func(*Slot) error) <-chan error {
+func startRequest(ctx context.Context, queue *Queue, caller Caller, action func() error) <-chan error {
 	result := make(chan error, 1)
 	go func() { result <- queue.RunRequest(ctx, caller, action) }()
 	synctest.Wait()
 	return result
 }
 
-func sleepOneMinute(*Slot) error {
+func sleepOneMinute() error {
 	time.Sleep(time.Minute)
 	return nil
 }
@@ -66,7 +65,7 @@ func TestQueueRefusesOnlyTheKeyThatExceedsItsLimits(t *testing.T) {
 func TestQueueSkipsExpiredAndCancelledRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := &Queue{MaxActiveCount: 1, MaxQueuedCount: 10, MaxDelay: time.Second}
-		failTest := func(*Slot) error {
+		failTest := func() error {
 			t.Error("an abandoned request ran")
 			return nil
 		}
@@ -81,46 +80,4 @@ func TestQueueSkipsExpiredAndCancelledRequests(t *testing.T) {
 		require.NoError(t, <-last)
 		require.Zero(t, queue.activeCount)
 	})
-}
-
-func TestLongRequestYieldsToOtherKeysOnly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue := &Queue{MaxActiveCount: 1, MaxQueuedCount: 10, MaxDelay: time.Second}
-		var order strings.Builder
-		var results []<-chan error
-		for _, name := range []string{"a1", "a2", "b1"} {
-			caller := &testCaller{keyID: name[:1]}
-			results = append(results, startRequest(t.Context(), queue, caller, func(slot *Slot) error {
-				order.WriteString(name + " ")
-				time.Sleep(timeSlice)
-				err := slot.YieldIfDue(t.Context())
-				order.WriteString(name + " ")
-				return err
-			}))
-		}
-		for _, result := range results {
-			require.NoError(t, <-result)
-		}
-		require.Equal(t, "a1 b1 a1 b1 a2 a2 ", order.String())
-	})
-}
-
-func TestLongRequestPausesOnlyInContendedQueue(t *testing.T) {
-	for _, hasOtherLoad := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			queue := &Queue{MaxActiveCount: 1, MaxQueuedCount: 10, MaxDelay: time.Second}
-			queue.HasOtherLoad = func() bool { return hasOtherLoad }
-			var hasPaused []bool
-			runSlice := func(slot *Slot) error {
-				time.Sleep(timeSlice)
-				startTime := time.Now()
-				err := slot.YieldIfDue(t.Context())
-				hasPaused = append(hasPaused, time.Since(startTime) > 0)
-				return err
-			}
-			startRequest(t.Context(), queue, &testCaller{}, runSlice)
-			require.NoError(t, <-startRequest(t.Context(), queue, &testCaller{}, runSlice))
-			require.Equal(t, []bool{hasOtherLoad, false}, hasPaused)
-		})
-	}
 }

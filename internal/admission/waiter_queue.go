@@ -31,6 +31,8 @@ type waiter struct {
 	result chan error
 	// start is set only in a ProcessorQueue.
 	start func()
+	// workBytes is set only in JobClass.queued.
+	workBytes int64
 }
 
 func (q *waiterQueue) addWaiter(keyID string) *waiter {
@@ -68,11 +70,16 @@ func (q *waiterQueue) removeWaiter(removed *waiter, result error) {
 	removed.result <- result
 }
 
-// admitNextWaiter requires that the queue is not empty.
+// getNextWaiter requires that the queue is not empty, as do skipNextKey and admitNextWaiter.
+func (q *waiterQueue) getNextWaiter() *waiter {
+	return q.rotation.Front().Value.(*keyQueue).waiters.Front().Value.(*waiter)
+}
+
+func (q *waiterQueue) skipNextKey() { q.rotation.MoveToBack(q.rotation.Front()) }
+
 func (q *waiterQueue) admitNextWaiter() *waiter {
-	queue := q.rotation.Front().Value.(*keyQueue)
-	q.rotation.MoveToBack(queue.rotationElement)
-	admitted := queue.waiters.Front().Value.(*waiter)
+	admitted := q.getNextWaiter()
+	q.skipNextKey()
 	q.removeWaiter(admitted, nil)
 	return admitted
 }
@@ -112,11 +119,16 @@ func (q *waiterQueue) waitForResult(ctx context.Context, mutex *sync.Mutex, queu
 	case err := <-queued.result:
 		return err
 	case <-ctx.Done():
+		return q.cancelWaiter(mutex, queued, ctx.Err())
 	}
+}
+
+// cancelWaiter returns cause, unless queued already has a result. The caller must not hold mutex, which guards q.
+func (q *waiterQueue) cancelWaiter(mutex *sync.Mutex, queued *waiter, cause error) error {
 	mutex.Lock()
 	defer mutex.Unlock()
 	if len(queued.result) == 0 {
-		q.removeWaiter(queued, ctx.Err())
+		q.removeWaiter(queued, cause)
 	}
 	return <-queued.result
 }

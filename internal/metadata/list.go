@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -17,6 +16,11 @@ import (
 
 // maxListResponseBytes exceeds MaxListEntries entries with the longest key and ETag.
 const maxListResponseBytes = 2 << 20
+
+// estimatePageBytes returns the memory of a page of up to entryCount keys.
+func estimatePageBytes(entryCount uint32) int {
+	return int(entryCount)*decodedRowBytes + min(int(entryCount)*protocol.MaxKeyBytes, maxListResponseBytes)
+}
 
 // listingRequest is a request for the keys under a prefix.
 type listingRequest interface {
@@ -95,14 +99,19 @@ func (s *Server) serveListing(
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.ListObjectsResponse{Redirects: redirects}
-	if len(reads) == 0 {
-		return response, nil // A hung disk may hold every slot of the queue.
+	request.Limit = min(request.Limit, protocol.MaxBulkListEntries)
+	response := &protocol.ListObjectsResponse{}
+	scan := &shardScan{reads: reads, redirects: redirects}
+	scan.workBytes = len(reads)*iteratorBytes + estimatePageBytes(request.Limit)
+	scan.readShards = func(reads []shardRead, yield func() error) error {
+		return listObjects(reads, scope, openIterator, request, response, yield)
 	}
-	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
-		return listObjects(reads, scope, openIterator, request, response, func() error { return slot.YieldIfDue(ctx) })
-	})
-	err = checkResults(reads, err)
+	err = s.runShardScan(ctx, call, s.scans.listings, scan)
+	response.Redirects = scan.redirects
+	if err == nil {
+		// The key of a gateway's client may have been revoked while the request waited.
+		_, err = s.authorizeListing(call, request, clustermap.Read, request.RequiresAllKeys)
+	}
 	if (err == nil) && !request.IsRunCheck {
 		err = checkListedManifests(s.options.Router.View(), response.Entries)
 	}
@@ -123,7 +132,10 @@ func listObjects(
 	var iterators []*scopedIterator
 	for _, read := range reads {
 		var iterator *scopedIterator
-		iterator, err = openIterator(read.machine, scope)
+		err = yield()
+		if err == nil {
+			iterator, err = openIterator(read.machine, scope)
+		}
 		if err != nil {
 			break
 		}
@@ -148,7 +160,7 @@ func mergeObjects(
 	}))
 	heap.Init(&merged)
 	delimiter := []byte(request.Delimiter)
-	limit := int(min(request.Limit, protocol.MaxListEntries))
+	limit := int(request.Limit)
 	size := 0
 	for len(merged) > 0 && len(entries) < limit && size < maxListResponseBytes {
 		var entry *protocol.ListEntry
@@ -215,13 +227,18 @@ func (s *Server) handleListUploads(
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.ListUploadsResponse{Redirects: redirects}
-	if len(reads) == 0 {
-		return response, nil // A hung disk may hold every slot of the queue.
+	request.Limit = min(request.Limit, protocol.MaxListEntries)
+	response := &protocol.ListUploadsResponse{}
+	scan := &shardScan{reads: reads, redirects: redirects, workBytes: iteratorBytes + 2*estimatePageBytes(request.Limit)}
+	scan.readShards = func(reads []shardRead, yield func() error) error {
+		response.Reset()
+		return s.listUploads(reads, scope, request, response, yield)
 	}
-	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
-		return s.listUploads(reads, scope, request, response, func() error { return slot.YieldIfDue(ctx) })
-	})
+	err = s.runShardScan(ctx, call, s.scans.listings, scan)
+	response.Redirects = scan.redirects
+	if err == nil {
+		_, err = s.authorizeListing(call, request, permission, false)
+	}
 	if (err == nil) && (len(response.Uploads) > 0) {
 		err = s.recordRead(call.GetCaller(request.Caller), listUploadsAction, request.BucketId, request.Prefix, nil)
 	}
@@ -233,10 +250,9 @@ func (s *Server) listUploads(
 	reads []shardRead, scope clustermap.Scope, request *protocol.ListUploadsRequest,
 	response *protocol.ListUploadsResponse, yield func() error,
 ) error {
-	limit := int(min(request.Limit, protocol.MaxListEntries))
+	limit := int(request.Limit)
 	for _, read := range reads {
 		page, err := read.machine.ListUploads(s.host.DB(), request, scope)
-		err = read.checkResult(err)
 		if err == nil {
 			err = yield()
 		}

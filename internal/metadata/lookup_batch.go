@@ -5,16 +5,14 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
-	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // handleLookupBatch confirms the leadership of the keys' shards in one round, and then reads a snapshot of each.
-// It shares the queue of listings. See journal/batched-reads.md.
+// See journal/batched-reads.md.
 func (s *Server) handleLookupBatch(
 	ctx context.Context, call *rpc.Call, request *protocol.LookupBatchRequest,
 ) (rpc.Message, error) {
@@ -22,45 +20,73 @@ func (s *Server) handleLookupBatch(
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.LookupBatchResponse{Results: make([]*protocol.LookupBatchResult, len(keys))}
-	results := make([]protocol.LookupBatchResult, len(keys))
-	lookups := map[protocol.ShardID][]shard.BatchedLookup{}
+	indexesByShard := map[protocol.ShardID][]int{}
 	for index, key := range keys {
 		state, err := s.admitKey(call, request.BucketId, key, clustermap.Read)
 		if err != nil {
 			return nil, err
 		}
-		response.Results[index] = &results[index]
-		lookups[state.id] = append(lookups[state.id], shard.BatchedLookup{Key: key, Result: &results[index]})
+		indexesByShard[state.id] = append(indexesByShard[state.id], index)
 	}
-	reads, redirects, err := s.confirmShards(ctx, slices.Collect(maps.Keys(lookups)))
-	response.Redirects = redirects
-	if (err != nil) || (len(reads) == 0) {
-		return response, err // A hung disk may hold every slot of the queue.
+	scan := &shardScan{workBytes: estimateLookupBatchBytes(request)}
+	scan.reads, scan.redirects, err = s.confirmShards(ctx, slices.Collect(maps.Keys(indexesByShard)))
+	if err != nil {
+		return nil, err
 	}
-	encoder := &protocol.LookupBatchEncoder{Response: response}
-	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
+	var response *protocol.LookupBatchResponse
+	var lookups map[protocol.ShardID][]shard.BatchedLookup
+	scan.readShards = func(reads []shardRead, yield func() error) error {
+		response, lookups = prepareLookupBatch(keys, indexesByShard)
+		encoder := &protocol.LookupBatchEncoder{Response: response}
 		for _, read := range reads {
-			err := slot.YieldIfDue(ctx)
+			err := yield()
+			if err == nil {
+				err = read.machine.LookupBatch(s.host.DB(), request, lookups[read.shard.id], encoder)
+			}
 			if err != nil {
 				return err
 			}
-			err = read.machine.LookupBatch(s.host.DB(), request, lookups[read.shard.id], encoder)
-			if err != nil {
-				return multiraft.ConvertReadError(err)
-			}
 		}
 		return nil
-	})
-	err = checkResults(reads, err)
+	}
+	err = s.runShardScan(ctx, call, s.scans.batches, scan)
+	if err != nil {
+		return nil, err
+	}
+	response.Redirects = scan.redirects
 	view := s.options.Router.View()
 	for index := 0; (err == nil) && !request.IsRunCheck && (index < len(keys)); index++ {
-		if results[index].Object != nil {
+		if response.Results[index].Object != nil {
 			err = checkManifestAccess(view, keys[index])
 		}
 	}
 	if err == nil {
-		err = s.recordLookupBatch(call, request, reads, lookups)
+		err = s.recordLookupBatch(call, request, scan.reads, lookups)
 	}
 	return response, err
+}
+
+// prepareLookupBatch returns a response with empty results, and the lookups of each shard that fill them.
+func prepareLookupBatch(
+	keys []string, indexesByShard map[protocol.ShardID][]int,
+) (*protocol.LookupBatchResponse, map[protocol.ShardID][]shard.BatchedLookup) {
+	response := &protocol.LookupBatchResponse{Results: make([]*protocol.LookupBatchResult, len(keys))}
+	results := make([]protocol.LookupBatchResult, len(keys))
+	lookups := make(map[protocol.ShardID][]shard.BatchedLookup, len(indexesByShard))
+	for shardID, indexes := range indexesByShard {
+		for _, index := range indexes {
+			response.Results[index] = &results[index]
+			lookups[shardID] = append(lookups[shardID], shard.BatchedLookup{Key: keys[index], Result: &results[index]})
+		}
+	}
+	return response, lookups
+}
+
+func estimateLookupBatchBytes(request *protocol.LookupBatchRequest) int {
+	keyCount := len(request.KeySizes)
+	workBytes := iteratorBytes + keyCount*decodedRowBytes
+	if request.LocatesContent || request.IncludesMetadata {
+		workBytes += min(keyCount*(protocol.MaxInlineBytes+protocol.MaxAttributesBytes), protocol.MaxLookupBatchContentBytes)
+	}
+	return workBytes
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 )
 
@@ -76,6 +77,7 @@ func (s *Server) registerMetrics() {
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: prefix + "listing_skipped_rows_total", Help: "Deleted rows that listings stepped over, in long runs.",
 	}, func() float64 { return float64(s.tombstones.GetSkippedRowCount()) })
+	s.scans.registerMetrics(factory, prefix)
 	if registerer != nil {
 		registerer.MustRegister(newUsageCollector(s.usage, s.runQuery))
 	}
@@ -97,6 +99,20 @@ func (s *Server) registerMetrics() {
 	addShardGauge(
 		"queued_deletes", "Dead fragments in the led shards whose deletion is not acknowledged.", countQueuedDeletes,
 	)
+}
+
+func (q scanQueues) registerMetrics(factory promauto.Factory, prefix string) {
+	for name, class := range map[string]*admission.JobClass{
+		"batch": q.batches, "listing": q.listings, "verdict": q.verdicts, "watch": q.watchScans,
+	} {
+		labels := prometheus.Labels{"class": name}
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: prefix + "scan_requests_total", Help: "Requests that reached the scan queues.", ConstLabels: labels,
+		}, func() float64 { return float64(class.GetStats().JobCount) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: prefix + "queued_scan_requests", Help: "Requests that wait for their start.", ConstLabels: labels,
+		}, func() float64 { return float64(class.GetStats().QueuedCount) })
+	}
 }
 
 func countQueuedDeletes(stats *shard.Stats) (count uint64) {

@@ -12,9 +12,8 @@ import (
 // proposalScheduler decides when an authorized request is proposed. Conditional writers of one key take turns, and
 // all others share a queue that is fair among access keys.
 type proposalScheduler struct {
-	proposer       *commandProposer
-	proposals      *admission.ProcessorQueue
-	clientActivity *admission.Activity
+	proposer  *commandProposer
+	proposals *admission.ProcessorQueue
 	// recordRead is Server.recordRead.
 	recordRead func(_ *protocol.Caller, action string, _ protocol.BucketID, key string, _ *protocol.Object) error
 
@@ -24,9 +23,6 @@ type proposalScheduler struct {
 // scheduleRequest does not block. It answers call once request has been applied or refused.
 func (s *proposalScheduler) scheduleRequest(call *rpc.Call, request *protocol.ProposeRequest) {
 	command := request.Command
-	if (command.GetCommit() != nil) || (command.GetPack() != nil) {
-		s.clientActivity.RecordRequest()
-	}
 	condition := cmp.Or(command.GetCommit().GetCondition(), command.GetDelete().GetCondition())
 	if condition.GetIfVersion() == 0 && condition.GetIfEtag() == "" {
 		s.queueProposal(call, request)

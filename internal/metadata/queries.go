@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -148,9 +147,9 @@ func (s *Server) handleGetVerdicts(
 	if len(reads) == 0 {
 		return response, nil // A hung disk may hold every slot of the queue.
 	}
-	err = s.verdicts.RunRequest(ctx, call, func(slot *admission.Slot) error {
+	err = s.scans.verdicts.RunJob(ctx, newScanJob(call, iteratorBytes), func(yield func() error) error {
 		for _, read := range reads {
-			err := slot.YieldIfDue(ctx)
+			err := yield()
 			if err == nil {
 				err = s.readVerdicts(
 					read, request.DiskId, fragmentIDs, indexesByShard[read.shard.id], response.Verdicts,

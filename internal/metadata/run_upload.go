@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -10,6 +11,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
+
+// maxListedMemberCount is the number of members after which a response takes no page of a further shard.
+const maxListedMemberCount = 4 * protocol.MaxListEntries
 
 // authorizeRunUpload sets the owner of the command's run upload, if it names one. A caller can only abort that of
 // another access key, and needs a write grant on its whole prefix.
@@ -37,21 +41,25 @@ func addressesAnyShard(command *protocol.Command) bool {
 	return (command.GetRenewRunUpload() != nil) || (command.GetAbortRunUpload() != nil)
 }
 
-// runShardListing runs a linearizable query of one shard in the queue of the listings.
+// runShardListing runs a linearizable query of one shard, for up to MaxListEntries rows, in class.
 func (s *Server) runShardListing(
-	ctx context.Context, call *rpc.Call, shardID protocol.ShardID, query func(*shard.Shard) (rpc.Message, error),
-) (response rpc.Message, err error) {
-	err = s.shards.checkShardIDs(shardID)
+	ctx context.Context, call *rpc.Call, class *admission.JobClass, shardID protocol.ShardID,
+	query func(*shard.Shard) error,
+) (err error) {
+	scan := &shardScan{workBytes: iteratorBytes + estimatePageBytes(protocol.MaxListEntries)}
+	scan.reads, scan.redirects, err = s.confirmShards(ctx, []protocol.ShardID{shardID})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return s.queryShard(ctx, s.shards[shardID], func(machine *shard.Shard) (rpc.Message, error) {
-		err := s.listings.RunRequest(ctx, call, func(*admission.Slot) error {
-			response, err = query(machine)
-			return err
-		})
-		return response, err
-	})
+	scan.readShards = func(reads []shardRead, _ func() error) error {
+		if len(reads) > 0 {
+			return query(reads[0].machine)
+		}
+		refusal := protocol.Errorf(protocol.Code_NOT_LEADER, "this server does not lead shard %d", shardID)
+		refusal.LeaderNodeId = scan.redirects[0].LeaderNodeId
+		return refusal
+	}
+	return s.runShardScan(ctx, call, class, scan)
 }
 
 func (s *Server) handleListMembers(
@@ -61,17 +69,70 @@ func (s *Server) handleListMembers(
 	if err != nil {
 		return nil, err
 	}
-	return s.runShardListing(ctx, call, request.ShardId, func(machine *shard.Shard) (rpc.Message, error) {
-		response, err := machine.ListMembers(s.host.DB(), request, call.KeyID())
-		if err == nil {
-			response.MayDelete = s.authorizePrefixDeletion(s.options.Router.View(), call.KeyID(), request.BucketId,
-				request.Prefix) == nil
+	var response *protocol.ListMembersResponse
+	if len(request.ShardIds) > 0 {
+		response, err = s.listMemberPages(ctx, call, request)
+	} else {
+		err = s.runShardListing(ctx, call, s.scans.batches, request.ShardId, func(machine *shard.Shard) (err error) {
+			response, err = machine.ListMembers(s.host.DB(), request, call.KeyID())
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	view := s.options.Router.View()
+	response.MayDelete = s.authorizePrefixDeletion(view, call.KeyID(), request.BucketId, request.Prefix) == nil
+	hasMembers := func(page *protocol.MemberPage) bool { return len(page.Members) > 0 }
+	if (len(response.Members) > 0) || slices.ContainsFunc(response.Pages, hasMembers) {
+		err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
+	}
+	return response, err
+}
+
+// listMemberPages answers request.ShardIds, with one page after another until it has maxListedMemberCount members.
+func (s *Server) listMemberPages(
+	ctx context.Context, call *rpc.Call, request *protocol.ListMembersRequest,
+) (_ *protocol.ListMembersResponse, err error) {
+	afterKeys := map[protocol.ShardID]string{}
+	for index := range min(len(request.ShardIds), len(request.AfterKeys)) {
+		afterKeys[request.ShardIds[index]] = request.AfterKeys[index]
+	}
+	if len(afterKeys) != max(len(request.ShardIds), len(request.AfterKeys)) {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"the request has %d shard_ids and %d after_keys, expected equally many, and distinct shards",
+			len(request.ShardIds), len(request.AfterKeys))
+	}
+	const maxMemberCount = maxListedMemberCount + protocol.MaxListEntries
+	scan := &shardScan{workBytes: iteratorBytes + maxMemberCount*(decodedRowBytes+protocol.MaxKeyBytes)}
+	scan.reads, scan.redirects, err = s.confirmShards(ctx, request.ShardIds)
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.ListMembersResponse{}
+	scan.readShards = func(reads []shardRead, yield func() error) error {
+		response.Pages = nil
+		for index, memberCount := 0, 0; (index < len(reads)) && (memberCount < maxListedMemberCount); index++ {
+			err := yield()
+			if err != nil {
+				return err
+			}
+			shardID := reads[index].shard.id
+			request.AfterKey = afterKeys[shardID]
+			page, err := reads[index].machine.ListMembers(s.host.DB(), request, call.KeyID())
+			if err != nil {
+				return err
+			}
+			memberCount += len(page.Members)
+			response.Pages = append(response.Pages, &protocol.MemberPage{
+				ShardId: shardID, RunUploadId: page.RunUploadId, Members: page.Members, IsTruncated: page.IsTruncated,
+			})
 		}
-		if (err == nil) && (len(response.Members) > 0) {
-			err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
-		}
-		return response, err
-	})
+		return nil
+	}
+	err = s.runShardScan(ctx, call, s.scans.batches, scan)
+	response.Redirects = scan.redirects
+	return response, err
 }
 
 func (s *Server) handleListRunUploads(
@@ -83,11 +144,13 @@ func (s *Server) handleListRunUploads(
 	if err != nil {
 		return nil, err
 	}
-	return s.runShardListing(ctx, call, request.ShardId, func(machine *shard.Shard) (rpc.Message, error) {
-		response, err := machine.ListRunUploads(s.host.DB(), request, scope)
-		if (err == nil) && (response.SizeVT() > 0) {
-			err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
-		}
-		return response, err
+	var response *protocol.ListRunUploadsResponse
+	err = s.runShardListing(ctx, call, s.scans.listings, request.ShardId, func(machine *shard.Shard) (err error) {
+		response, err = machine.ListRunUploads(s.host.DB(), request, scope)
+		return err
 	})
+	if (err == nil) && (response.SizeVT() > 0) {
+		err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
+	}
+	return response, err
 }

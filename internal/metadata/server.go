@@ -54,8 +54,9 @@ type Options struct {
 	CacheBytes int64
 	// MaxCachedFileCount is multiraft.Sizes.MaxOpenTableCount.
 	MaxCachedFileCount int
-	// RefusesTunnels is for tests; see node.Environment.
+	// RefusesTunnels and DelayScan are for tests; see node.Environment.
 	RefusesTunnels bool
+	DelayScan      func(yield func() error) error
 	// AuditLogDirectory defaults to one inside Directory. AuditLogBytes is auditlog.Options.MaxStreamBytes.
 	AuditLogDirectory string
 	AuditLogBytes     int64
@@ -98,10 +99,8 @@ type Server struct {
 	metrics        metrics
 	repair         *repair.Service
 	controlService *control.Service
-	// listings bounds the listings that run at a time.
-	listings, verdicts *admission.Queue
-	proposals          admission.ProcessorQueue
-	clientActivity     admission.Activity
+	scans          scanQueues
+	proposals      admission.ProcessorQueue
 
 	announcer   announcer
 	fullDiskLog rate.Sometimes
@@ -210,8 +209,7 @@ func (s *Server) run() error {
 	}
 	s.host = host
 	s.proposals.WaitForProcessor = host.WaitForEventLoop
-	s.listings = newScanQueue("listings", &s.clientActivity)
-	s.verdicts = newScanQueue("verdict requests", &s.clientActivity)
+	s.scans = newScanQueues()
 	s.createComponents()
 	s.registerMetrics()
 	host.Start(nodeID)
@@ -281,7 +279,7 @@ func (s *Server) createComponents() {
 	}
 	s.ticker.proposeCommand = s.proposer.proposeCommand
 	s.scheduler = &proposalScheduler{
-		proposer: s.proposer, proposals: &s.proposals, clientActivity: &s.clientActivity, recordRead: s.recordRead,
+		proposer: s.proposer, proposals: &s.proposals, recordRead: s.recordRead,
 	}
 	s.deleter = &fragmentDeleter{
 		ctx: s.ctx, workers: &s.workers, host: s.host, router: router, shards: s.shards, guard: s.deletionGuard,

@@ -6,7 +6,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -28,23 +27,24 @@ func beginScanIfNeeded(position *protocol.WatchPosition, window *changelog.Windo
 // watchScan reads one page of current objects for the positions of a watchQuery that have a scan in progress.
 type watchScan struct {
 	*watchQuery
-	slot     *admission.Slot
+	yield    func() error
 	rowCount int
 }
 
-// scanShards continues the scans of positions, one shard after another. It shares the queue of listings.
+// scanShards continues the scans of positions, one shard after another.
 func (q *watchQuery) scanShards(ctx context.Context, positions []*protocol.WatchPosition) error {
 	// The scans that have begun come first.
 	slices.SortStableFunc(positions, func(a, b *protocol.WatchPosition) int {
 		return cmp.Compare(b.ScanKey, a.ScanKey)
 	})
 	q.remainingBytes = maxWatchPageBytes
-	return q.server.listings.RunRequest(ctx, q.call, func(slot *admission.Slot) error {
-		scan := &watchScan{watchQuery: q, slot: slot}
+	job := newScanJob(q.call, iteratorBytes+2*maxWatchPageBytes)
+	return q.server.scans.watchScans.RunJob(ctx, job, func(yield func() error) error {
+		scan := &watchScan{watchQuery: q, yield: yield}
 		defer func() { q.server.metrics.watchScannedRows.Add(float64(scan.rowCount)) }()
 		for _, position := range positions {
 			read := q.server.shards[position.ShardId].beginRead()
-			err := read.checkResult(scan.scanShard(ctx, read.machine, position))
+			err := read.checkResult(scan.scanShard(read.machine, position))
 			if (err != nil) || scan.isPageFull() {
 				return err
 			}
@@ -57,7 +57,7 @@ func (s *watchScan) isPageFull() bool {
 	return (s.remainingBytes <= 0) || (s.rowCount >= maxWatchScanRows)
 }
 
-func (s *watchScan) scanShard(ctx context.Context, machine *shard.Shard, position *protocol.WatchPosition) (err error) {
+func (s *watchScan) scanShard(machine *shard.Shard, position *protocol.WatchPosition) (err error) {
 	firstVersion, err := machine.GetFirstVersion(s.filter.BucketID)
 	if err != nil {
 		return err
@@ -84,7 +84,7 @@ func (s *watchScan) scanShard(ctx context.Context, machine *shard.Shard, positio
 				return err
 			}
 		}
-		err = s.slot.YieldIfDue(ctx)
+		err = s.yield()
 		if err != nil {
 			return err
 		}

@@ -49,6 +49,9 @@ type Environment struct {
 	LeaseClock func() time.Time
 	// RefusesTunnels keeps a metadata server from forwarding, so that a test can cut a client off from one leader.
 	RefusesTunnels bool
+	// DelayScan, unless nil, precedes the reads of each listing, batched lookup and member list, on their slot, so
+	// that a test can give them a duration in simulated time. It returns the error of yield.
+	DelayScan func(yield func() error) error
 	// Reloads, which may be nil, delivers the configurations that Run passes to Node.Reload.
 	Reloads <-chan config.Node
 }

@@ -25,6 +25,8 @@ const (
 	MaxPartCount       = 10_000
 	MaxListEntries     = 1000
 	MaxLookupStripes   = 256
+	// MaxBulkListEntries replaces MaxListEntries in a ListObjectsRequest, from v0.6.0.
+	MaxBulkListEntries = 8192
 	// MaxPrefetchBytes bounds the range for which a lookup gets ProvisionalStripes, and so what a stale one wastes.
 	MaxPrefetchBytes = 256 << 10
 	// MaxBatchFragments bounds the fragment IDs in one request.

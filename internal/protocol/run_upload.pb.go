@@ -250,215 +250,6 @@ func (*AbortRunUpload) Descriptor() ([]byte, []int) {
 	return file_run_upload_proto_rawDescGZIP(), []int{4}
 }
 
-// ListMembersRequest lists the members that one shard holds for the caller's run upload.
-type ListMembersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	BucketId      BucketID               `protobuf:"varint,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Prefix        string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	AfterKey      string                 `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListMembersRequest) Reset() {
-	*x = ListMembersRequest{}
-	mi := &file_run_upload_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListMembersRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListMembersRequest) ProtoMessage() {}
-
-func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
-func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ListMembersRequest) GetShardId() ShardID {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *ListMembersRequest) GetBucketId() BucketID {
-	if x != nil {
-		return x.BucketId
-	}
-	return 0
-}
-
-func (x *ListMembersRequest) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *ListMembersRequest) GetAfterKey() string {
-	if x != nil {
-		return x.AfterKey
-	}
-	return ""
-}
-
-type ListMembersResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if the run upload does not exist.
-	RunUploadId uint64 `protobuf:"varint,1,opt,name=run_upload_id,json=runUploadId,proto3" json:"run_upload_id,omitempty"`
-	// In ascending order of key.
-	Members     []*StagedMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	IsTruncated bool            `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	// The caller has a write grant on every key below the prefix.
-	MayDelete     bool `protobuf:"varint,4,opt,name=may_delete,json=mayDelete,proto3" json:"may_delete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListMembersResponse) Reset() {
-	*x = ListMembersResponse{}
-	mi := &file_run_upload_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListMembersResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListMembersResponse) ProtoMessage() {}
-
-func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
-func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ListMembersResponse) GetRunUploadId() uint64 {
-	if x != nil {
-		return x.RunUploadId
-	}
-	return 0
-}
-
-func (x *ListMembersResponse) GetMembers() []*StagedMember {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-func (x *ListMembersResponse) GetIsTruncated() bool {
-	if x != nil {
-		return x.IsTruncated
-	}
-	return false
-}
-
-func (x *ListMembersResponse) GetMayDelete() bool {
-	if x != nil {
-		return x.MayDelete
-	}
-	return false
-}
-
-// StagedMember has either a size and a checksum, or the ID of the upload that holds its parts.
-type StagedMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      []byte                 `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	UploadId      []byte                 `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StagedMember) Reset() {
-	*x = StagedMember{}
-	mi := &file_run_upload_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StagedMember) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StagedMember) ProtoMessage() {}
-
-func (x *StagedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StagedMember.ProtoReflect.Descriptor instead.
-func (*StagedMember) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *StagedMember) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *StagedMember) GetSize() uint64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *StagedMember) GetChecksum() []byte {
-	if x != nil {
-		return x.Checksum
-	}
-	return nil
-}
-
-func (x *StagedMember) GetUploadId() []byte {
-	if x != nil {
-		return x.UploadId
-	}
-	return nil
-}
-
 // ListRunUploadsRequest lists the run uploads whose names follow after, and whose prefixes begin with prefix.
 type ListRunUploadsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -472,7 +263,7 @@ type ListRunUploadsRequest struct {
 
 func (x *ListRunUploadsRequest) Reset() {
 	*x = ListRunUploadsRequest{}
-	mi := &file_run_upload_proto_msgTypes[8]
+	mi := &file_run_upload_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +275,7 @@ func (x *ListRunUploadsRequest) String() string {
 func (*ListRunUploadsRequest) ProtoMessage() {}
 
 func (x *ListRunUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[8]
+	mi := &file_run_upload_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +288,7 @@ func (x *ListRunUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{8}
+	return file_run_upload_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRunUploadsRequest) GetShardId() ShardID {
@@ -540,7 +331,7 @@ type ListRunUploadsResponse struct {
 
 func (x *ListRunUploadsResponse) Reset() {
 	*x = ListRunUploadsResponse{}
-	mi := &file_run_upload_proto_msgTypes[9]
+	mi := &file_run_upload_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +343,7 @@ func (x *ListRunUploadsResponse) String() string {
 func (*ListRunUploadsResponse) ProtoMessage() {}
 
 func (x *ListRunUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[9]
+	mi := &file_run_upload_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +356,7 @@ func (x *ListRunUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{9}
+	return file_run_upload_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListRunUploadsResponse) GetRunUploads() []*RunUploadSummary {
@@ -597,7 +388,7 @@ type RunUploadSummary struct {
 
 func (x *RunUploadSummary) Reset() {
 	*x = RunUploadSummary{}
-	mi := &file_run_upload_proto_msgTypes[10]
+	mi := &file_run_upload_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +400,7 @@ func (x *RunUploadSummary) String() string {
 func (*RunUploadSummary) ProtoMessage() {}
 
 func (x *RunUploadSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[10]
+	mi := &file_run_upload_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +413,7 @@ func (x *RunUploadSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunUploadSummary.ProtoReflect.Descriptor instead.
 func (*RunUploadSummary) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{10}
+	return file_run_upload_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunUploadSummary) GetName() *RunUploadName {
@@ -675,23 +466,7 @@ const file_run_upload_proto_rawDesc = "" +
 	"\x04pack\x18\x01 \x01(\v2\x13.cpstore.CommitPackR\x04pack\"3\n" +
 	"\x0eRenewRunUpload\x12!\n" +
 	"\fdropped_keys\x18\x01 \x03(\tR\vdroppedKeys\"\x10\n" +
-	"\x0eAbortRunUpload\"\x81\x01\n" +
-	"\x12ListMembersRequest\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
-	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x1b\n" +
-	"\tafter_key\x18\x04 \x01(\tR\bafterKey\"\xac\x01\n" +
-	"\x13ListMembersResponse\x12\"\n" +
-	"\rrun_upload_id\x18\x01 \x01(\x04R\vrunUploadId\x12/\n" +
-	"\amembers\x18\x02 \x03(\v2\x15.cpstore.StagedMemberR\amembers\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12\x1d\n" +
-	"\n" +
-	"may_delete\x18\x04 \x01(\bR\tmayDelete\"m\n" +
-	"\fStagedMember\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x1b\n" +
-	"\tupload_id\x18\x04 \x01(\fR\buploadId\"\x95\x01\n" +
+	"\x0eAbortRunUpload\"\x95\x01\n" +
 	"\x15ListRunUploadsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -721,34 +496,30 @@ func file_run_upload_proto_rawDescGZIP() []byte {
 	return file_run_upload_proto_rawDescData
 }
 
-var file_run_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_run_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_run_upload_proto_goTypes = []any{
 	(*RunUploadName)(nil),          // 0: cpstore.RunUploadName
 	(*StagePack)(nil),              // 1: cpstore.StagePack
 	(*CommitMembers)(nil),          // 2: cpstore.CommitMembers
 	(*RenewRunUpload)(nil),         // 3: cpstore.RenewRunUpload
 	(*AbortRunUpload)(nil),         // 4: cpstore.AbortRunUpload
-	(*ListMembersRequest)(nil),     // 5: cpstore.ListMembersRequest
-	(*ListMembersResponse)(nil),    // 6: cpstore.ListMembersResponse
-	(*StagedMember)(nil),           // 7: cpstore.StagedMember
-	(*ListRunUploadsRequest)(nil),  // 8: cpstore.ListRunUploadsRequest
-	(*ListRunUploadsResponse)(nil), // 9: cpstore.ListRunUploadsResponse
-	(*RunUploadSummary)(nil),       // 10: cpstore.RunUploadSummary
-	(*CommitPack)(nil),             // 11: cpstore.CommitPack
+	(*ListRunUploadsRequest)(nil),  // 5: cpstore.ListRunUploadsRequest
+	(*ListRunUploadsResponse)(nil), // 6: cpstore.ListRunUploadsResponse
+	(*RunUploadSummary)(nil),       // 7: cpstore.RunUploadSummary
+	(*CommitPack)(nil),             // 8: cpstore.CommitPack
 }
 var file_run_upload_proto_depIdxs = []int32{
-	11, // 0: cpstore.StagePack.pack:type_name -> cpstore.CommitPack
-	11, // 1: cpstore.CommitMembers.pack:type_name -> cpstore.CommitPack
-	7,  // 2: cpstore.ListMembersResponse.members:type_name -> cpstore.StagedMember
-	0,  // 3: cpstore.ListRunUploadsRequest.after:type_name -> cpstore.RunUploadName
-	10, // 4: cpstore.ListRunUploadsResponse.run_uploads:type_name -> cpstore.RunUploadSummary
-	0,  // 5: cpstore.ListRunUploadsResponse.next_after:type_name -> cpstore.RunUploadName
-	0,  // 6: cpstore.RunUploadSummary.name:type_name -> cpstore.RunUploadName
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8, // 0: cpstore.StagePack.pack:type_name -> cpstore.CommitPack
+	8, // 1: cpstore.CommitMembers.pack:type_name -> cpstore.CommitPack
+	0, // 2: cpstore.ListRunUploadsRequest.after:type_name -> cpstore.RunUploadName
+	7, // 3: cpstore.ListRunUploadsResponse.run_uploads:type_name -> cpstore.RunUploadSummary
+	0, // 4: cpstore.ListRunUploadsResponse.next_after:type_name -> cpstore.RunUploadName
+	0, // 5: cpstore.RunUploadSummary.name:type_name -> cpstore.RunUploadName
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_run_upload_proto_init() }
@@ -763,7 +534,7 @@ func file_run_upload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_run_upload_proto_rawDesc), len(file_run_upload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

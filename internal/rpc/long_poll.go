@@ -32,3 +32,6 @@ func (c *Call) addCharge(byteCount int64) {
 		c.connection.requestBytes.Add(byteCount)
 	}
 }
+
+// GetChargedBytes returns the memory that the request is charged until its answer.
+func (c *Call) GetChargedBytes() int64 { return c.costBytes }

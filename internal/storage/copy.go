@@ -59,7 +59,7 @@ func (s *Server) copyFragments(
 		return nil, err
 	}
 	var response rpc.Message
-	err = s.copies.RunRequest(ctx, call, func(*admission.Slot) (err error) {
+	err = s.copies.RunRequest(ctx, call, func() (err error) {
 		response, err = runAtGate(&target.writeGate, func() (rpc.Message, error) {
 			return s.stageCopies(ctx, target, request.Copies)
 		})

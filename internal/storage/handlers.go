@@ -161,7 +161,7 @@ func (d *disk) readFromDevice(
 	var cached *segment.CachedBlocks
 	var data *buffer.Buffer
 	enqueueTime := time.Now()
-	read := func(*admission.Slot) (err error) {
+	read := func() (err error) {
 		defer d.latencies.observeRead(enqueueTime, time.Now())
 		d.readAheadIfStreamed(key)
 		// The client verifies every block, so a large read need not pass through this process.
@@ -224,7 +224,7 @@ func (s *Server) checkFragments(
 	checksums := make([]uint64, len(ids))
 	for i, id := range ids {
 		if request.VerifyData {
-			err = d.reads.RunRequest(ctx, call, func(*admission.Slot) error {
+			err = d.reads.RunRequest(ctx, call, func() error {
 				// Verify records its result, so it would wait for a disk whose writes hang.
 				if d.writeGate.getError() != nil {
 					return store.VerifyWithoutRecording(id)

@@ -89,7 +89,7 @@ func (r *rebuilder) rebuildFragments(
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "rebuild exceeds repair_rate: %v", err)
 	}
-	return nil, r.queue.RunRequest(ctx, call, func(*admission.Slot) error { return r.rebuild(ctx, request) })
+	return nil, r.queue.RunRequest(ctx, call, func() error { return r.rebuild(ctx, request) })
 }
 
 // admitRebuild reserves the bytes of request in the rate limit, and returns the delay until they are available.

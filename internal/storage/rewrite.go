@@ -41,7 +41,7 @@ func queueRewriteStep[Request any](
 		if err != nil {
 			return nil, err
 		}
-		err = r.steps.RunRequest(ctx, call, func(*admission.Slot) (err error) {
+		err = r.steps.RunRequest(ctx, call, func() (err error) {
 			response, err = step(ctx, request)
 			return err
 		})

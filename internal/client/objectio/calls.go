@@ -199,34 +199,6 @@ func (c *Client) queryShard(
 	)
 }
 
-// callBucketShards is routing.Router.CallShards for a query that ends once its bucket is deleted.
-func (c *Client) callBucketShards(
-	ctx context.Context, bucketID protocol.BucketID, shardIDs []protocol.ShardID, call routing.ShardsCall,
-) error {
-	return c.router.CallShards(ctx, shardIDs,
-		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-			if c.router.View().IsBucketDeleted(bucketID) {
-				return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
-			}
-			return call(ctx, address, shardIDs)
-		})
-}
-
-// queryShards is callBucketShards as one admitted step, whose latency depends on the size of its result.
-func (c *Client) queryShards(
-	ctx context.Context, bucketID protocol.BucketID, shardIDs []protocol.ShardID, call routing.ShardsCall,
-) error {
-	step, err := c.admitOperation(ctx, listings, noResource)
-	if err != nil {
-		return err
-	}
-	err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-		return c.callBucketShards(ctx, bucketID, shardIDs, call)
-	})
-	endBatchStep(step, err)
-	return err
-}
-
 // ProposeCommand appends command to the log of the key's shard. See ConvertError for undecided.
 func (c *Client) ProposeCommand(
 	ctx context.Context, t Target, command *protocol.Command, undecided error,

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // ListOptions are the options of List and ListPage.
@@ -122,8 +121,8 @@ func (c *Client) fetchListEntries(
 	compareEntries := func(a, b *protocol.ListEntry) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Sequence, a.Sequence))
 	}
-	fetchPage := func(ctx context.Context, address string, shardIDs []protocol.ShardID) (entryPage, error) {
-		return c.fetchEntryPage(ctx, address, method, request, shardIDs)
+	fetchPage := func(send sendFunction, shardIDs []protocol.ShardID) (entryPage, error) {
+		return fetchEntryPage(send, method, request, shardIDs)
 	}
 	return mergeShardPages(ctx, c, request.BucketId, int(request.Limit), compareEntries, fetchPage)
 }
@@ -131,14 +130,13 @@ func (c *Client) fetchListEntries(
 type entryPage = shardPage[*protocol.ListEntry]
 
 // fetchEntryPage sends request, for some of the shards, to one server.
-func (c *Client) fetchEntryPage(
-	ctx context.Context, address string, method protocol.Method, request *protocol.ListObjectsRequest,
-	shardIDs []protocol.ShardID,
+func fetchEntryPage(
+	send sendFunction, method protocol.Method, request *protocol.ListObjectsRequest, shardIDs []protocol.ShardID,
 ) (entryPage, error) {
 	message := request.CloneVT()
 	message.ShardIds = shardIDs
 	response := &protocol.ListObjectsResponse{}
-	_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: message, Response: response})
+	err := send(method, message, response)
 	return entryPage{response.Entries, response.IsTruncated, response.Redirects}, err
 }
 
@@ -192,10 +190,8 @@ type shardPage[Entry any] struct {
 // mergeShardPages fetches a page from the leaders of all shards, and returns the first limit distinct entries.
 func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protocol.BucketID, limit int,
 	compare func(a, b Entry) int,
-	fetchPage func(ctx context.Context, address string, shardIDs []protocol.ShardID) (shardPage[Entry], error),
+	fetchPage func(send sendFunction, shardIDs []protocol.ShardID) (shardPage[Entry], error),
 ) (entries []Entry, isTruncated bool, err error) {
-	ctx, cancel := c.LimitStep(ctx)
-	defer cancel()
 	step, err := c.admitOperation(ctx, listings, noResource)
 	if err != nil {
 		return nil, false, err
@@ -204,9 +200,9 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protoco
 	var mutex sync.Mutex
 	// Entries above the last one of a truncated page may have unseen predecessors.
 	var bounds []Entry
-	err = c.callBucketShards(ctx, bucketID, allShardIDs,
-		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-			page, err := fetchPage(ctx, address, shardIDs)
+	err = c.runQueuedStep(ctx, step, bucketID, allShardIDs,
+		func(send sendFunction, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+			page, err := fetchPage(send, shardIDs)
 			if err != nil {
 				return nil, err
 			}
@@ -220,7 +216,7 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protoco
 		})
 	endStep(step, 0, err)
 	if err != nil {
-		return nil, false, ConvertError(ctx, err, ErrUnavailable)
+		return nil, false, err
 	}
 	slices.SortFunc(entries, compare)
 	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return compare(a, b) == 0 })

@@ -4,19 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const (
-	// maxObservedObjects bounds an ObservedPage.
-	maxObservedObjects = 128 * 1024
-	// maxConcurrentShardListings bounds the requests in flight for one ObservedPage.
-	maxConcurrentShardListings = 32
-)
+// maxObservedObjects bounds an ObservedPage.
+const maxObservedObjects = 128 * 1024
 
 // ObservedPage is a page of a listing for a runfence.Deleter.
 type ObservedPage struct {
@@ -28,8 +23,7 @@ type ObservedPage struct {
 }
 
 // ListObserved returns the next objects below prefix, or ErrPermissionDenied unless the read grant covers all of it.
-// The first page, with an empty startAfter, is that of ListPage. A later one has a page of each shard, which costs
-// a request for each shard, but neither merges on the servers nor discards most of their entries.
+// A page has up to MaxPageSize objects for each shard. Unlike ListPage, it discards few of the servers' entries.
 func (c *Client) ListObserved(ctx context.Context, bucket, prefix, startAfter string) (page ObservedPage, _ error) {
 	options := NewCompleteListOptions(prefix)
 	options.StartAfter = startAfter
@@ -38,12 +32,7 @@ func (c *Client) ListObserved(ctx context.Context, bucket, prefix, startAfter st
 		if err != nil {
 			return err
 		}
-		if startAfter != "" {
-			page, err = c.listEachShard(ctx, request)
-			return err
-		}
-		entries, isTruncated, err := c.fetchListEntries(ctx, protocol.Method_LIST_OBJECTS, request)
-		page = newObservedPage(entries, isTruncated)
+		page, err = c.listEachServer(ctx, request)
 		return err
 	})
 	if err != nil {
@@ -52,59 +41,58 @@ func (c *Client) ListObserved(ctx context.Context, bucket, prefix, startAfter st
 	return page, nil
 }
 
-func newObservedPage(entries []*protocol.ListEntry, isTruncated bool) ObservedPage {
-	page := ObservedPage{Objects: make([]runfence.Object, len(entries)), IsTruncated: isTruncated && (len(entries) > 0)}
-	for index, entry := range entries {
-		page.Objects[index] = runfence.Object{
-			Key: entry.Key, Version: entry.Object.GetVersion(), RenewalIndex: entry.Object.GetRenewalIndex(),
-			Size: int64(entry.Object.GetSize()),
-		}
-		page.LastKey = entry.Key
-	}
-	return page
-}
-
-// listEachShard ends its page at the lowest key after which a shard has unseen ones.
-func (c *Client) listEachShard(ctx context.Context, request *protocol.ListObjectsRequest) (ObservedPage, error) {
-	shardPages := make([]ObservedPage, c.GetSettings().ShardCount)
-	request.Limit = uint32(getPageSize(maxObservedObjects / len(shardPages)))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentShardListings)
-	for shardID := range protocol.ShardID(len(shardPages)) {
-		group.Go(func() (err error) {
-			shardPages[shardID], err = c.listShard(ctx, request, shardID)
-			return err
-		})
-	}
-	err := group.Wait()
+// listEachServer ends its page at the lowest key after which a server has unseen ones.
+func (c *Client) listEachServer(ctx context.Context, request *protocol.ListObjectsRequest) (ObservedPage, error) {
+	allShardIDs := ListShardIDs(c.GetSettings().ShardCount)
+	objectsPerShard := getPageSize(maxObservedObjects / len(allShardIDs))
+	var mutex sync.Mutex
 	var page ObservedPage
-	objectCount := 0
-	for _, shardPage := range shardPages {
-		objectCount += len(shardPage.Objects)
-		if shardPage.IsTruncated && (!page.IsTruncated || (shardPage.LastKey < page.LastKey)) {
-			page.LastKey, page.IsTruncated = shardPage.LastKey, true
+	query := func(send sendFunction, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+		serverPage, redirects, err := listServer(send, request, shardIDs, objectsPerShard)
+		mutex.Lock()
+		defer mutex.Unlock()
+		page.Objects = append(page.Objects, serverPage.Objects...)
+		if serverPage.IsTruncated && (!page.IsTruncated || (serverPage.LastKey < page.LastKey)) {
+			page.LastKey, page.IsTruncated = serverPage.LastKey, true
 		}
+		return redirects, err
 	}
-	page.Objects = make([]runfence.Object, 0, objectCount)
-	for _, shardPage := range shardPages {
-		for _, object := range shardPage.Objects {
-			if !page.IsTruncated || (object.Key <= page.LastKey) {
-				page.Objects = append(page.Objects, object)
-			}
-		}
-	}
+	err := c.queryShards(ctx, request.BucketId, allShardIDs, query)
+	page.Objects = slices.DeleteFunc(page.Objects, func(object runfence.Object) bool {
+		return page.IsTruncated && (object.Key > page.LastKey)
+	})
 	slices.SortFunc(page.Objects, func(a, b runfence.Object) int { return cmp.Compare(a.Key, b.Key) })
 	return page, err
 }
 
-func (c *Client) listShard(
-	ctx context.Context, request *protocol.ListObjectsRequest, shardID protocol.ShardID,
-) (page ObservedPage, _ error) {
-	err := c.queryShards(ctx, request.BucketId, []protocol.ShardID{shardID},
-		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-			fetched, err := c.fetchEntryPage(ctx, address, protocol.Method_LIST_OBJECTS, request, shardIDs)
-			page = newObservedPage(fetched.entries, fetched.isTruncated)
-			return fetched.redirects, err
-		})
-	return page, err
+// listServer returns the first objects of the shards that one server does not redirect. After an error it has none.
+func listServer(
+	send sendFunction, request *protocol.ListObjectsRequest, shardIDs []protocol.ShardID, objectsPerShard int,
+) (page ObservedPage, redirects []*protocol.Redirect, _ error) {
+	request = request.CloneVT()
+	for isFirst := true; len(page.Objects) < objectsPerShard*len(shardIDs); isFirst = false {
+		request.Limit = uint32(min(objectsPerShard*len(shardIDs)-len(page.Objects), protocol.MaxBulkListEntries))
+		fetched, err := fetchEntryPage(send, protocol.Method_LIST_OBJECTS, request, shardIDs)
+		if !isFirst && ((err != nil) || (len(fetched.redirects) > 0)) {
+			break // The page is complete up to its last key, and the next one asks the present leaders.
+		}
+		if err != nil {
+			return ObservedPage{}, nil, err
+		}
+		redirects = append(redirects, fetched.redirects...)
+		shardIDs = slices.DeleteFunc(shardIDs, func(id protocol.ShardID) bool { return isRedirected(redirects, id) })
+		for _, entry := range fetched.entries {
+			page.Objects = append(page.Objects, runfence.Object{
+				Key: entry.Key, Version: entry.Object.GetVersion(), RenewalIndex: entry.Object.GetRenewalIndex(),
+				Size: int64(entry.Object.GetSize()),
+			})
+			page.LastKey = entry.Key
+		}
+		page.IsTruncated = fetched.isTruncated && (len(fetched.entries) > 0)
+		if !page.IsTruncated {
+			break
+		}
+		request.Start = computeListStart(ListOptions{StartAfter: page.LastKey})
+	}
+	return page, redirects, nil
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // ListPartsOptions are the options of ListParts. Limit is as in ListOptions.
@@ -107,18 +106,14 @@ func (c *Client) ListUploads(
 			return cmp.Or(cmp.Compare(a.Key, b.Key), bytes.Compare(a.UploadId, b.UploadId))
 		}
 		uploads, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareUploads,
-			func(
-				ctx context.Context, address string, shardIDs []protocol.ShardID,
-			) (shardPage[*protocol.Upload], error) {
+			func(send sendFunction, shardIDs []protocol.ShardID) (shardPage[*protocol.Upload], error) {
 				request := &protocol.ListUploadsRequest{
 					ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, AfterKey: options.AfterKey,
 					AfterUploadId: afterUploadID, Limit: uint32(limit),
 					Caller: protocol.GetCaller(ctx),
 				}
 				response := &protocol.ListUploadsResponse{}
-				_, err := c.router.Pool().Call(ctx, address, rpc.Request{
-					Method: protocol.Method_LIST_UPLOADS, Message: request, Response: response,
-				})
+				err := send(protocol.Method_LIST_UPLOADS, request, response)
 				return shardPage[*protocol.Upload]{response.Uploads, response.IsTruncated, response.Redirects}, err
 			})
 		if err != nil {

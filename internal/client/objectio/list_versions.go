@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // ListVersionsOptions are the options of ListVersions and ListVersionsPage.
@@ -119,18 +119,12 @@ func (c *Client) fetchKeyVersions(ctx context.Context, t Target, limit int, endS
 	request.EndSequence = endSequence
 	request.IsExactKey = true
 	var response *protocol.ListObjectsResponse
-	callLeader := func(ctx context.Context, address string, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
-		if c.router.View().IsBucketDeleted(t.bucketID) {
-			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
-		}
+	query := func(send sendFunction, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
 		response = &protocol.ListObjectsResponse{}
-		call := rpc.Request{Method: protocol.Method_LIST_VERSIONS, Message: request, Response: response}
-		_, err := c.router.Pool().Call(ctx, address, call)
+		err := send(protocol.Method_LIST_VERSIONS, request, response)
 		return response.Redirects, err
 	}
-	err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-		return c.router.CallShards(ctx, request.ShardIds, callLeader)
-	})
+	err = c.runQueuedStep(ctx, admission.Step{}, t.bucketID, request.ShardIds, query)
 	if err != nil {
 		return VersionPage{}, err
 	}

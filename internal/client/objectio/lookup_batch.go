@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // maxConcurrentLookupBatches bounds the groups of MaxLookupBatchKeys keys that one call has in flight.
@@ -189,14 +188,14 @@ func (l *batchLookup) lookUpGroup(ctx context.Context, indexes []int) error {
 		indexesByShard[shardID] = append(indexesByShard[shardID], index)
 	}
 	return c.queryShards(ctx, l.target.bucketID, shardIDs,
-		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-			return l.askServer(ctx, address, shardIDs, indexesByShard)
+		func(send sendFunction, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+			return l.askServer(ctx, send, shardIDs, indexesByShard)
 		})
 }
 
 // askServer visits the keys of the shards that the server does not redirect.
 func (l *batchLookup) askServer(
-	ctx context.Context, address string, shardIDs []protocol.ShardID, indexesByShard [][]int,
+	ctx context.Context, send sendFunction, shardIDs []protocol.ShardID, indexesByShard [][]int,
 ) ([]*protocol.Redirect, error) {
 	var keys []string
 	for _, shardID := range shardIDs {
@@ -212,21 +211,18 @@ func (l *batchLookup) askServer(
 	request.EncodeKeys(keys)
 	response := &protocol.LookupBatchResponse{}
 	requestedAt := time.Now()
-	call := rpc.Request{Method: protocol.Method_LOOKUP_BATCH, Message: request, Response: response}
-	_, err := l.client.router.Pool().Call(ctx, address, call)
+	err := send(protocol.Method_LOOKUP_BATCH, request, response)
 	if err != nil {
 		return nil, err
 	}
 	if len(response.Results) != len(keys) {
-		return nil, fmt.Errorf("%s returned %d results for %d keys", address, len(response.Results), len(keys))
+		return nil, fmt.Errorf("a metadata server returned %d results for %d keys", len(response.Results), len(keys))
 	}
 	results := response.Results
 	for _, shardID := range shardIDs {
 		indexes := indexesByShard[shardID]
-		isRedirected := slices.ContainsFunc(response.Redirects, func(redirect *protocol.Redirect) bool {
-			return redirect.GetShardId() == shardID
-		})
-		for position := 0; !isRedirected && (position < len(indexes)); position++ {
+		isAnswered := !isRedirected(response.Redirects, shardID)
+		for position := 0; isAnswered && (position < len(indexes)); position++ {
 			// This error is not retried, so no key is visited twice.
 			err := l.visitResult(indexes[position], response, results[position], requestedAt)
 			if err != nil {

@@ -9,9 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const (
@@ -92,15 +92,12 @@ func (u *resumableUpload) listUploads(ctx context.Context) ([]*protocol.Upload, 
 		Limit: maxResumeCandidateCount, IncludesPuts: true,
 	}
 	var response *protocol.ListUploadsResponse
-	callLeader := func(ctx context.Context, address string, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
+	query := func(send sendFunction, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
 		response = &protocol.ListUploadsResponse{}
-		call := rpc.Request{Method: protocol.Method_LIST_UPLOADS, Message: request, Response: response}
-		_, err := u.client.router.Pool().Call(ctx, address, call)
+		err := send(protocol.Method_LIST_UPLOADS, request, response)
 		return response.Redirects, err
 	}
-	err := u.client.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-		return u.client.router.CallShards(ctx, request.ShardIds, callLeader)
-	})
+	err := u.client.runQueuedStep(ctx, admission.Step{}, u.target.bucketID, request.ShardIds, query)
 	return response.GetUploads(), err
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // maxDroppedKeys keeps a RenewRunUpload with the longest keys within the size limit of a command.
@@ -91,7 +90,7 @@ func (u *RunUpload) LoadMembers(ctx context.Context, keys []string) error {
 		shardIDs[index] = u.getShardID(key)
 	}
 	slices.Sort(shardIDs)
-	return forEachShard(ctx, slices.Compact(shardIDs), u.loadShard)
+	return u.loadShards(ctx, slices.Compact(shardIDs))
 }
 
 // LoadAllMembers is LoadMembers for every shard. It also shows the run upload to operators before it has a member.
@@ -100,7 +99,7 @@ func (u *RunUpload) LoadAllMembers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return forEachShard(ctx, ListShardIDs(uint32(len(u.ids))), u.loadShard)
+	return u.loadShards(ctx, ListShardIDs(uint32(len(u.ids))))
 }
 
 // forEachShard calls visit concurrently, and returns its first error.
@@ -115,64 +114,23 @@ func forEachShard(
 	return group.Wait()
 }
 
-func (u *RunUpload) listMembers(
-	ctx context.Context, shardID protocol.ShardID, afterKey string,
-) (*protocol.ListMembersResponse, error) {
-	request := &protocol.ListMembersRequest{
-		ShardId: shardID, BucketId: u.target.bucketID, Prefix: u.target.Key, AfterKey: afterKey,
+func (u *RunUpload) loadShards(ctx context.Context, shardIDs []protocol.ShardID) error {
+	shardIDs = slices.DeleteFunc(shardIDs, func(shardID protocol.ShardID) bool { return u.isLoaded[shardID] })
+	err := u.forEachStoredMember(ctx, shardIDs, u.setMember)
+	for _, shardID := range shardIDs {
+		u.isLoaded[shardID] = err == nil
 	}
-	response := &protocol.ListMembersResponse{}
-	call := rpc.Request{Method: protocol.Method_LIST_MEMBERS, Message: request, Response: response}
-	return response, u.client.callGroup(ctx, shardID, call, ErrUnavailable)
-}
-
-// MayDelete reports whether the caller's grants allow the delete of every key below the prefix.
-// It asks the shard of key.
-func (u *RunUpload) MayDelete(ctx context.Context, key string) (bool, error) {
-	response, err := u.listMembers(ctx, u.getShardID(key), "")
-	return response.MayDelete, err
-}
-
-func (u *RunUpload) loadShard(ctx context.Context, shardID protocol.ShardID) error {
-	if u.isLoaded[shardID] {
-		return nil
-	}
-	err := u.forEachStoredMember(ctx, shardID, u.setMember)
-	u.isLoaded[shardID] = err == nil
 	return err
 }
 
 // reloadMember replaces the cached member of key by the shard's, which another process may have staged.
 func (u *RunUpload) reloadMember(ctx context.Context, key string) error {
 	u.forgetMember(key)
-	return u.forEachStoredMember(ctx, u.getShardID(key), func(storedKey string, member stagedMember) {
+	return u.forEachStoredMember(ctx, []protocol.ShardID{u.getShardID(key)}, func(storedKey string, member stagedMember) {
 		if storedKey == key {
 			u.setMember(key, member)
 		}
 	})
-}
-
-func (u *RunUpload) forEachStoredMember(
-	ctx context.Context, shardID protocol.ShardID, visit func(key string, member stagedMember),
-) error {
-	for afterKey := ""; ; {
-		response, err := u.listMembers(ctx, shardID, afterKey)
-		if err != nil {
-			return err
-		}
-		u.recordID(shardID, response.RunUploadId)
-		for _, listed := range response.Members {
-			var member stagedMember
-			member.runUploadID, member.uploadID = response.RunUploadId, listed.UploadId
-			member.content.Size = int64(listed.Size)
-			copy(member.content.Checksum[:], listed.Checksum)
-			visit(listed.Key, member)
-			afterKey = listed.Key
-		}
-		if !response.IsTruncated {
-			return nil
-		}
-	}
 }
 
 func (u *RunUpload) makeTarget(key string) Target {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // RunUploadInfo describes the files that an unfinished Publish has uploaded, and that are not yet visible.
@@ -49,8 +48,7 @@ func (c *Client) ListRunUploads(ctx context.Context, bucket, prefix string) ([]R
 		request := &protocol.ListRunUploadsRequest{ShardId: shardID, BucketId: incarnation.bucketID, Prefix: prefix}
 		for {
 			response := &protocol.ListRunUploadsResponse{}
-			call := rpc.Request{Method: protocol.Method_LIST_RUN_UPLOADS, Message: request, Response: response}
-			err := c.callGroup(ctx, shardID, call, ErrUnavailable)
+			err := c.queryQueuedShard(ctx, request.BucketId, shardID, protocol.Method_LIST_RUN_UPLOADS, request, response)
 			if err != nil {
 				return err
 			}

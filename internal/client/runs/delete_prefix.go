@@ -21,7 +21,7 @@ import (
 const deleteConcurrency = 512
 
 // maxKeptPageCount bounds the pages of a removal's first listing that stay in memory. It lists the others again.
-const maxKeptPageCount = 2
+const maxKeptPageCount = 1
 
 // DeletePrefixOptions are the options of DeletePrefix.
 type DeletePrefixOptions struct {

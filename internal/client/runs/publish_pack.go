@@ -3,6 +3,7 @@ package runs
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
@@ -20,6 +21,8 @@ type uploader struct {
 	files    []ManifestFile
 	progress *progressCounter
 	window   objectio.PackWindow
+	// storedObjects maps the index of a packed file to the object that its key had before the uploads.
+	storedObjects map[int]objectio.ObjectInfo
 }
 
 // storeFileList is storeFile for each of files. It packs the small ones, if the cluster accepts that.
@@ -33,6 +36,9 @@ func (p *publication) storeFileList(ctx context.Context, files []ManifestFile, r
 
 func (u *uploader) storeWindow(ctx context.Context) error {
 	uploads, err := u.planUploads(ctx, u.files)
+	if err == nil {
+		err = u.findStoredObjects(ctx, uploads)
+	}
 	if err != nil {
 		return err
 	}
@@ -70,6 +76,30 @@ func (p *publication) planUploads(ctx context.Context, files []ManifestFile) (up
 	return uploads, err
 }
 
+// findStoredObjects sets u.storedObjects. It looks up all packs at once, since each has the keys of only one shard.
+func (u *uploader) findStoredObjects(ctx context.Context, uploads []upload) error {
+	var keys []string
+	var fileIndexes []int
+	for _, next := range uploads {
+		if next.file != nil {
+			continue
+		}
+		for _, entry := range next.plan.Entries {
+			keys = append(keys, entry.Key)
+			fileIndexes = append(fileIndexes, entry.Index)
+		}
+	}
+	u.storedObjects = map[int]objectio.ObjectInfo{}
+	var mutex sync.Mutex
+	return u.client.objects.StatBatch(ctx, u.bucket, keys, false, func(index int, state objectio.KeyState) {
+		if state.Info.Version != 0 {
+			mutex.Lock()
+			defer mutex.Unlock()
+			u.storedObjects[fileIndexes[index]] = state.Info
+		}
+	})
+}
+
 // storePack is storeFile for the files of plan.
 func (u *uploader) storePack(ctx context.Context, plan objectio.PackPlan) (err error) {
 	plan.Entries, err = u.compareStoredEntries(ctx, plan.Entries)
@@ -85,26 +115,17 @@ func (u *uploader) storePack(ctx context.Context, plan objectio.PackPlan) (err e
 // compareStoredEntries is findConflict for the files of entries. It returns the entries whose keys are absent.
 func (u *uploader) compareStoredEntries(
 	ctx context.Context, entries []objectio.PackEntry,
-) (absentEntries []objectio.PackEntry, _ error) {
-	keys := make([]string, len(entries))
-	for index, entry := range entries {
-		keys[index] = entry.Key
-	}
-	stored := make([]*objectio.ObjectInfo, len(entries))
-	err := u.client.objects.StatBatch(ctx, u.bucket, keys, false, func(index int, state objectio.KeyState) {
-		if state.Info.Version != 0 {
-			stored[index] = new(state.Info)
-		}
-	})
+) (absentEntries []objectio.PackEntry, err error) {
 	absentEntries = entries[:0]
 	for index := 0; (err == nil) && (index < len(entries)); index++ {
-		if stored[index] == nil {
+		stored, isStored := u.storedObjects[entries[index].Index]
+		if !isStored {
 			absentEntries = append(absentEntries, entries[index])
 			continue
 		}
 		u.isResumed.Store(true)
 		compare := func(ctx context.Context, file *ManifestFile, _ func(int64)) error {
-			return u.compareObject(ctx, file, *stored[index])
+			return u.compareObject(ctx, file, stored)
 		}
 		err = u.progress.processFile(ctx, &u.files[entries[index].Index], compare)
 	}

@@ -9,8 +9,8 @@ func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
 	requireFailingTests(t, map[string]testedRule{
 		"confirmation": {
 			substitution{
-				serverPath, "s.confirmShards(ctx, slices.Collect(maps.Keys(lookups)))",
-				`s.confirmShardsWith(ctx, slices.Collect(maps.Keys(lookups)),
+				serverPath, "s.confirmShards(ctx, slices.Collect(maps.Keys(indexesByShard)))",
+				`s.confirmShardsWith(ctx, slices.Collect(maps.Keys(indexesByShard)),
 					func(_ context.Context, shardIDs []protocol.ShardID, done func(int, error)) error {
 						for index, shardID := range shardIDs {
 							done(index, s.shards[shardID].beginRead().checkResult(nil))
@@ -29,7 +29,7 @@ func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
 			"./client", "TestBatchedReadNeedsItsLease",
 		},
 		"redirected-shard": {
-			substitution{objectsDirectory + "lookup_batch.go", "!isRedirected &&", "(!isRedirected || true) &&"},
+			substitution{objectsDirectory + "lookup_batch.go", "isAnswered &&", "(isAnswered || true) &&"},
 			"./client", "TestBatchedLookupFollowsANewLeader",
 		},
 		"listed-content": {
