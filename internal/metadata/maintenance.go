@@ -32,6 +32,9 @@ func (s *Server) runMaintenance() {
 			state := s.shards[index]
 			if state.isLeader() {
 				s.deleter.acknowledgeDeletes(state)
+			}
+			// Without the lease no reader can renew and nobody can undelete, so no shard time may pass.
+			if state.isLeader() && (s.lease.checkGenerationLease() == nil) {
 				state.clock.allowsIdling.Store(roundsPerIdleTick > 1)
 				s.ticker.maintainShard(state, (round+index/phaseCount)%roundsPerIdleTick == 0)
 			}

@@ -2,12 +2,16 @@ package metadata_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 const (
@@ -53,6 +57,34 @@ func TestDeadStorageServerDelaysNoOtherDelete(t *testing.T) {
 			return nil
 		})
 		f.requireContents()
+	})
+}
+
+// All voters are up, so ticks could commit. But without the generation lease, no leader renews a read.
+func TestWitnessOutageExpiresNoLease(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(t *testing.T, f *fixture) {
+		retention := 2 * readLease
+		require.NoError(t, f.store.CreateBucket(t.Context(), "retained", client.BucketOptions{Retention: retention}))
+		_, err := f.store.Put(t.Context(), "retained", "key", strings.NewReader("content"), client.PutOptions{})
+		require.NoError(t, err)
+		time.Sleep(time.Minute) // The witness group grows to its size.
+		extend := &protocol.ExtendRead{Version: f.putObject("key", 10).Version, Length: 10}
+		expected := f.contents["key"]
+		f.putObject("key", 20)
+		_, err = f.store.Delete(t.Context(), "retained", "key", client.DeleteOptions{})
+		require.NoError(t, err)
+
+		stopped := f.ListNodes(config.RoleStorage)[:5]
+		powerOffNodes(stopped)
+		time.Sleep(2 * retention)
+		f.startNodes(stopped...)
+		_, err = f.store.Undelete(t.Context(), "retained", "key", client.UndeleteOptions{})
+		require.NoError(t, err)
+		operation := &protocol.Command_ExtendRead{ExtendRead: extend}
+		command := &protocol.Command{BucketId: f.bucketID, Key: "key", Operation: operation}
+		result, err := f.proposeCommand(f.NewRouter("reader"), command)
+		require.NoError(t, err)
+		require.Equal(t, expected, result.Lookup.InlineData)
 	})
 }
 

@@ -54,6 +54,14 @@ func TestIsolatedGenerationDeletesNothingOnItsOwnStorageServers(t *testing.T) {
 
 // All voters are isolated together, so their ticks commit without the witnesses, and only the guard holds the deletes.
 func TestGenerationWithAllVotersDeletesNothingWithoutTheWitnesses(t *testing.T) {
+	// Shard time stops with the generation lease. After the longer delay, the garbage expires before that.
+	for _, delay := range []time.Duration{0, 4 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) { requireNoDeleteWithoutTheWitnesses(t, delay) })
+	}
+}
+
+// requireNoDeleteWithoutTheWitnesses starts its partition partitionDelay after the objects' deletes.
+func requireNoDeleteWithoutTheWitnesses(t *testing.T, partitionDelay time.Duration) {
 	configure := func(options *simcluster.Options) {
 		configureShortTimers(options)
 		options.StorageCount = 8
@@ -62,6 +70,7 @@ func TestGenerationWithAllVotersDeletesNothingWithoutTheWitnesses(t *testing.T) 
 		f.putFullStripes("key-", 30)
 		source := f.copyMetadata()
 		f.deleteContentsConcurrently(f.NewClient("stale"))
+		time.Sleep(partitionDelay)
 		storageNames := listHostNames(f.ListNodes(config.RoleStorage)...)
 		f.separateHosts(slices.Concat(listHostNames(f.listMetadataNodes()...), storageNames[:3]), storageNames[3:])
 		time.Sleep(time.Minute)
