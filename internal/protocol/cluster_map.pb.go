@@ -2143,6 +2143,8 @@ type AccessKey struct {
 	Grants        []*Grant               `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
 	IsRevoked     bool                   `protobuf:"varint,7,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	CreatedUnixMs int64                  `protobuf:"varint,8,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// The epoch of the key's creation, if that differs from epoch; see ResolveCreationEpoch.
+	CreationEpoch uint64 `protobuf:"varint,9,opt,name=creation_epoch,json=creationEpoch,proto3" json:"creation_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2229,6 +2231,13 @@ func (x *AccessKey) GetIsRevoked() bool {
 func (x *AccessKey) GetCreatedUnixMs() int64 {
 	if x != nil {
 		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *AccessKey) GetCreationEpoch() uint64 {
+	if x != nil {
+		return x.CreationEpoch
 	}
 	return 0
 }
@@ -2773,7 +2782,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x0fallowed_methods\x18\x03 \x03(\tR\x0eallowedMethods\x12'\n" +
 	"\x0fallowed_headers\x18\x04 \x03(\tR\x0eallowedHeaders\x12'\n" +
 	"\x0fexposed_headers\x18\x05 \x03(\tR\x0eexposedHeaders\x12&\n" +
-	"\x0fmax_age_seconds\x18\x06 \x01(\rR\rmaxAgeSeconds\"\xe7\x01\n" +
+	"\x0fmax_age_seconds\x18\x06 \x01(\rR\rmaxAgeSeconds\"\x8e\x02\n" +
 	"\tAccessKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2783,7 +2792,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x06grants\x18\x06 \x03(\v2\x0e.cpstore.GrantR\x06grants\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\a \x01(\bR\tisRevoked\x12&\n" +
-	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\"\x90\x01\n" +
+	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\x12%\n" +
+	"\x0ecreation_epoch\x18\t \x01(\x04R\rcreationEpoch\"\x90\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x19\n" +
 	"\bcan_read\x18\x02 \x01(\bR\acanRead\x12\x1b\n" +

@@ -556,6 +556,7 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.IsAdmin = m.IsAdmin
 	r.IsRevoked = m.IsRevoked
 	r.CreatedUnixMs = m.CreatedUnixMs
+	r.CreationEpoch = m.CreationEpoch
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -1639,6 +1640,9 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 		return false
 	}
 	if this.CreatedUnixMs != that.CreatedUnixMs {
+		return false
+	}
+	if this.CreationEpoch != that.CreationEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3578,6 +3582,11 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreationEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationEpoch))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.CreatedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedUnixMs))
 		i--
@@ -4707,6 +4716,9 @@ func (m *AccessKey) SizeVT() (n int) {
 	}
 	if m.CreatedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedUnixMs))
+	}
+	if m.CreationEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreationEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9630,6 +9642,25 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreatedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationEpoch", wireType)
+			}
+			m.CreationEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

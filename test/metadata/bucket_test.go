@@ -214,6 +214,31 @@ func TestLaterAccessKeyCannotReadDeletedBucket(t *testing.T) {
 	})
 }
 
+func TestRecoveryChangesNoAccessToDeletedBucket(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ReadLease.Duration = 5 * time.Minute }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		grant := admin.Grant{Bucket: bucketName, CanRead: true}
+		earlierRouter := f.newRouterWithGrant(grant)
+		extend := &protocol.ExtendRead{Version: f.putObject("private", 10).Version, Length: 10}
+		_, err := f.store.Delete(t.Context(), bucketName, "private", client.DeleteOptions{})
+		require.NoError(t, err)
+		f.recreateBucket()
+		laterRouter := f.newRouterWithGrant(grant)
+		for range 2 {
+			f.emptyNodes(f.listMetadataNodes()[1:]...)
+			require.NoError(t, f.recoverGroups(nil))
+			f.WaitUntilReady()
+		}
+		operation := &protocol.Command_ExtendRead{ExtendRead: extend}
+		command := &protocol.Command{BucketId: f.bucketID, Key: "private", Operation: operation}
+		_, err = f.proposeCommand(laterRouter, command)
+		testutil.RequireCode(t, protocol.Code_READ_LEASE_EXPIRED, err)
+		result, err := f.proposeCommand(earlierRouter, command)
+		require.NoError(t, err)
+		require.Equal(t, f.contents["private"], result.Lookup.InlineData)
+	})
+}
+
 func TestUploadsOfDeletedBucketAreReclaimed(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		upload, err := f.store.CreateUpload(t.Context(), bucketName, "key", client.UploadOptions{})

@@ -91,6 +91,7 @@ func (d *draft) createKey(key *protocol.AccessKey, nowUnixMs int64) error {
 	existing := d.findKey(key.Id)
 	if existing != nil {
 		created.Epoch = existing.Epoch
+		created.CreationEpoch = existing.CreationEpoch
 		created.CreatedUnixMs = existing.CreatedUnixMs
 		if !created.EqualVT(existing) {
 			return protocol.Errorf(

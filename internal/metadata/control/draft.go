@@ -86,6 +86,7 @@ func stampRecords(clusterMap *protocol.ClusterMap) {
 		bucket.Epoch = clusterMap.Epoch
 	}
 	for _, key := range clusterMap.Keys {
+		key.CreationEpoch = key.ResolveCreationEpoch()
 		key.Epoch = clusterMap.Epoch
 	}
 }
