@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -24,8 +25,11 @@ const (
 	maxUnsavedBytes = 8 << 10
 	// maxCacheFileCount bounds the directory, which has a file for each cluster and access key.
 	maxCacheFileCount = 16
-	cacheFilePrefix   = "map-"
+	cacheFilePrefix   = "cpstore-map-"
 )
+
+// cacheFilePattern matches only the names of getCachePath and their temporary files. The directory may hold others.
+var cacheFilePattern = regexp.MustCompile(`^` + cacheFilePrefix + `[0-9a-f]{32}(\.[0-9]+\.tmp)?$`)
 
 var errCacheMismatch = errors.New("the cached copy differs from the server's")
 
@@ -99,7 +103,7 @@ func (c *mapCache) saveView(view *clustermap.View) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, cacheFilePrefix)
+	file, err := os.CreateTemp(directory, filepath.Base(c.path)+".*.tmp")
 	if err != nil {
 		return err
 	}
@@ -123,9 +127,11 @@ func removeOldestFiles(directory string) {
 	entries, _ := os.ReadDir(directory)
 	var files []fs.FileInfo
 	for _, entry := range entries {
-		isCacheFile, _ := filepath.Match(cacheFilePrefix+"[0-9a-f]*", entry.Name())
+		if !entry.Type().IsRegular() || !cacheFilePattern.MatchString(entry.Name()) {
+			continue
+		}
 		info, err := entry.Info()
-		if isCacheFile && (err == nil) {
+		if err == nil {
 			files = append(files, info)
 		}
 	}

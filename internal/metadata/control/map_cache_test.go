@@ -245,10 +245,18 @@ func TestConcurrentCommandsShareABoundedCache(t *testing.T) {
 		commands.Wait()
 		require.Len(t, f.listFiles(), 1)
 		require.Less(t, f.requireCurrentMap("reader"), maxUnchangedBytes)
+		cachePath := f.listFiles()[0]
+		var foreignPaths []string
 		for number := range 20 {
-			require.NoError(t, os.WriteFile(fmt.Sprint(f.directory, "/map-", number), nil, 0o600))
+			require.NoError(t, os.WriteFile(fmt.Sprint(cachePath, ".", number, ".tmp"), nil, 0o600))
+			foreignPaths = append(foreignPaths, fmt.Sprintf("%s/map-chr%d.bam", f.directory, number),
+				fmt.Sprintf("%s/map-%032x", f.directory, number), fmt.Sprint(cachePath, ".", number))
+		}
+		for _, path := range foreignPaths {
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
 		}
 		f.requireCurrentMap(testAdminKeyID)
-		require.Len(t, f.listFiles(), 16)
+		require.Subset(t, f.listFiles(), foreignPaths)
+		require.Len(t, f.listFiles(), 16+len(foreignPaths))
 	})
 }
