@@ -204,7 +204,8 @@ func (c *call) findNewestID(key string) (objectio.VersionID, error) {
 	if c.grants.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(key)) != nil {
 		return 0, nil
 	}
-	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, 1) {
+	// A delete needs no read grant, so the gateway lists as a node. The client learns nothing from the result.
+	for entry, err := range c.Client.ListKeyVersions(protocol.WithCaller(c.ctx, nil), c.bucket, key, 1) {
 		if errors.Is(err, objectio.ErrInvalidArgument) {
 			break
 		}

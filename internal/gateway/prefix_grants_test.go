@@ -117,3 +117,15 @@ func TestDeleteObjectsChecksGrantOfEachKey(t *testing.T) {
 		writer.send("PUT /new", nil).requireAccessDenied()
 	})
 }
+
+func TestDeleteObjectsOfSeveralVersionsNeedsNoReadGrant(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.setVersioning("Enabled").requireOK()
+		body := formatVersionDeletion("inbox/1",
+			f.put("/runs/inbox/1", []byte("first")).getVersionID(), f.put("/runs/inbox/1", nil).getVersionID())
+		writer := f.withGrants(admin.Grant{Bucket: bucket, Prefix: "inbox", CanWrite: true})
+		response := writer.send("POST /runs?delete", body).requireOK()
+		require.Empty(f, response.findElements("Code"))
+		require.Empty(f, f.send("GET /runs?versions", nil).requireOK().findElements("VersionId"))
+	})
+}
