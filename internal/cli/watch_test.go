@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -47,6 +48,17 @@ func TestWatchPrintsEachCommitOnceAcrossRestarts(t *testing.T) {
 			require.NoError(t, json.Unmarshal([]byte(stdout.String()), &printed), "expected exactly one line")
 			require.Equal(t, committed, printed)
 		}
+	})
+}
+
+func TestPrintingWatchExcludesOtherWatchesFromItsCursor(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		cursorPath := filepath.Join(t.TempDir(), "cursor")
+		exitCode := make(chan int)
+		go func() { exitCode <- f.runWatch(io.Discard, cursorPath) }()
+		time.Sleep(time.Second)
+		assert.Equal(t, exitFailure, f.runWatch(io.Discard, cursorPath))
+		require.Equal(t, exitInterrupted, <-exitCode)
 	})
 }
 

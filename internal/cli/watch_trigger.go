@@ -138,8 +138,8 @@ func (a *application) runWatchWithFlags(
 	ctx context.Context, store *client.Client, bucket string, options client.WatchOptions, t triggerFlags,
 ) error {
 	if options.CursorFile != "" {
-		// A watch that only prints would move the cursor past undelivered runs, so it also respects the lock.
-		unlock, err := trigger.LockCursorFile(options.CursorFile, t.receiver != nil)
+		// A watch that only prints would move the cursor past undelivered runs, so it takes the lock too.
+		unlock, err := trigger.LockCursorFile(options.CursorFile)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package trigger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/curlew-genomics/cpstore/internal/base/buildinfo"
 )
 
@@ -23,12 +27,16 @@ const maxHeaderFileBytes = 64 << 10
 // headerLinePattern has the token and the field value of RFC 9110.
 var headerLinePattern = regexp.MustCompile("^([-!#$%&'*+.^_`|~0-9A-Za-z]+):([^\x00-\x08\x0a-\x1f\x7f]*)$")
 
+// hostPattern accepts only values that net/http sends. It would send an invalid one as an empty header.
+var hostPattern = regexp.MustCompile(`^[-._:\[\]0-9A-Za-z]+$`)
+
 // Webhook is a Receiver that posts each event as JSON. Every part of its URL besides the scheme and the host may be a
 // secret, as may the headers and the response, so its errors contain none of them.
 type Webhook struct {
 	url *url.URL
 	// headerPath may be empty. The file is read for each try, so that a token can be replaced meanwhile.
 	headerPath string
+	transport  *http.Transport
 }
 
 // NewWebhook validates the URL, and the file of additional headers unless headerPath is empty.
@@ -37,12 +45,15 @@ func NewWebhook(rawURL, headerPath string) (*Webhook, error) {
 	if (err != nil) || ((parsed.Scheme != "http") && (parsed.Scheme != "https")) || (parsed.Hostname() == "") {
 		return nil, errors.New("the webhook's URL is invalid, expected http://HOST[/PATH] or https://HOST[/PATH]")
 	}
-	w := &Webhook{url: parsed, headerPath: headerPath}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// A timeout of HTTP/2 keeps its connection, so every later try would use a dead one.
+	transport.DisableKeepAlives = true
+	w := &Webhook{url: parsed, headerPath: headerPath, transport: transport}
 	_, err = w.readHeaders()
 	return w, err
 }
 
-// readHeaders parses the file of headers, which has a line "Name: value" for each.
+// readHeaders parses the file of headers, which has a line "Name: value" for each. "#" begins a comment line.
 func (w *Webhook) readHeaders() (http.Header, error) {
 	header := http.Header{}
 	if w.headerPath == "" {
@@ -57,17 +68,26 @@ func (w *Webhook) readHeaders() (http.Header, error) {
 	if err == nil {
 		content, err = os.ReadFile(w.headerPath)
 	}
+	if err == nil {
+		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the webhook's headers: %w", err)
 	}
 	for index, line := range strings.Split(string(content), "\n") {
 		line = strings.TrimSpace(line)
+		if (line == "") || strings.HasPrefix(line, "#") {
+			continue
+		}
 		match := headerLinePattern.FindStringSubmatch(line)
-		if match != nil {
-			header.Add(match[1], strings.TrimSpace(match[2]))
-		} else if line != "" {
+		if match == nil {
 			return nil, fmt.Errorf(`line %d of %q is invalid, expected "Name: value"`, index+1, w.headerPath)
 		}
+		header.Add(match[1], strings.TrimSpace(match[2]))
+	}
+	hosts := header.Values("Host")
+	if (len(hosts) > 1) || ((len(hosts) == 1) && !hostPattern.MatchString(hosts[0])) {
+		return nil, fmt.Errorf("the header Host in %q is invalid, expected one HOST[:PORT] in ASCII", w.headerPath)
 	}
 	return header, nil
 }
@@ -84,6 +104,7 @@ func (w *Webhook) SendEvent(ctx context.Context, event Event) error {
 		return w.wrapError(errors.Unwrap(err)) // The outer error quotes the URL.
 	}
 	request.Header = header
+	request.Host = cmp.Or(header.Get("Host"), request.Host) // net/http ignores Host in Header.
 	header.Set("Content-Type", "application/json")
 	header.Set("Idempotency-Key", event.IdempotencyKey)
 	header.Set("User-Agent", "cpstore/"+buildinfo.GetVersion())
@@ -93,7 +114,7 @@ func (w *Webhook) SendEvent(ctx context.Context, event Event) error {
 	}
 	// Unlike an http.Client, a transport quotes no URL in its errors, and follows no redirect. That could turn the
 	// POST into a GET, whose success, as of a login page, would acknowledge the event.
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := w.transport.RoundTrip(request)
 	if err != nil {
 		return w.wrapError(err)
 	}

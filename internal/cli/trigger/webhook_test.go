@@ -106,3 +106,31 @@ func TestWebhookRefusesInvalidSettings(t *testing.T) {
 		require.ErrorContains(t, err, "read the webhook's headers")
 	}
 }
+
+func TestWebhookSendsHostAndOmitsComments(t *testing.T) {
+	headerPath := filepath.Join(t.TempDir(), "headers")
+	content := "\ufeffHost: lims.example.org\r\n#Authorization: Bearer old\n # comment\n"
+	require.NoError(t, os.WriteFile(headerPath, []byte(content), 0o600))
+	requests := make(chan *http.Request, 1)
+	webhook, _ := startWebhook(t, headerPath, func(_ http.ResponseWriter, request *http.Request) { requests <- request })
+	require.NoError(t, webhook.SendEvent(t.Context(), Event{}))
+	request := <-requests
+	require.Equal(t, "lims.example.org", request.Host)
+	require.NotContains(t, request.Header, "#authorization")
+
+	for _, content := range []string{"Host:", "Host: a\nHost: b", "Host: https://" + secret + "/"} {
+		require.NoError(t, os.WriteFile(headerPath, []byte(content), 0o600))
+		requireErrorWithoutSecret(t, webhook.SendEvent(t.Context(), Event{}), "the header Host")
+	}
+}
+
+func TestWebhookOpensAConnectionForEachTry(t *testing.T) {
+	addresses := make(chan string, 2)
+	webhook, _ := startWebhook(t, "", func(_ http.ResponseWriter, request *http.Request) {
+		addresses <- request.RemoteAddr
+	})
+	require.NoError(t, webhook.SendEvent(t.Context(), Event{}))
+	require.NoError(t, webhook.SendEvent(t.Context(), Event{}))
+	firstAddress := <-addresses
+	require.NotEqual(t, firstAddress, <-addresses)
+}

@@ -1,0 +1,9 @@
+# A printing watch moved a trigger's cursor past an undelivered run
+
+A tester (a model) started a trigger while an older, printing watch still used its cursor file. Both ran, and the restarted trigger omitted a run.
+
+**Cause.** A printing watch took the lock only if a trigger had already created `FILE.lock`.
+
+**Fix.** Every watch with a cursor file creates and locks it. Two printing watches can therefore no longer share a cursor.
+
+**Test.** `TestPrintingWatchExcludesOtherWatchesFromItsCursor`.
