@@ -66,7 +66,7 @@ func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.V
 	if addsVersion && (current != nil) && (current.Object.ResolveOriginVersion() == source.ResolveOriginVersion()) {
 		return failure
 	}
-	if t.violatesImmutability(current, source) {
+	if t.violatesImmutability(current, source) || t.lacksProofOfEqualContent(current.GetObject(), source) {
 		failure.ViolatesImmutability = true
 		return failure
 	}
@@ -96,6 +96,13 @@ func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.V
 		outcome.SourceVersionId = source.ResolveVersionID()
 	}
 	return outcome
+}
+
+// lacksProofOfEqualContent reports whether only the CRCs, which a writer can make match, show that source has the
+// bytes of an immutable current version. In a write-once bucket, the commit of each version has compared them.
+func (t *transaction) lacksProofOfEqualContent(current, source *protocol.Object) bool {
+	needsProof := current.GetIsImmutable() && !t.command.IsWriteOnce && (t.getRevision() >= protocol.Revision5)
+	return needsProof && !current.HasSameChecksum(source)
 }
 
 // copyRetained returns a new version that shares the content of a retained one, which keeps its position, ID and times.

@@ -66,3 +66,26 @@ func TestUndeleteBelowRevision4MovesTheVersion(t *testing.T) {
 	require.Zero(t, outcome.SourceVersionId)
 	require.Len(t, r.listVersions(""), 2)
 }
+
+func TestUndeleteOverImmutableVersionNeedsMoreThanEqualCRCs(t *testing.T) {
+	for revision, expectedKind := range map[uint32]protocol.OutcomeKind{
+		protocol.Revision4: kindCommitted, protocol.Revision5: kindFailed,
+	} {
+		r := newReplicaAtRevision(t, revision)
+		r.setPolicy(versioningEnabled, 0)
+		commitParts := func(checksum string, isImmutable bool) (versionID uint64) {
+			uploadID := r.createUpload("key", true)
+			first, _ := r.uploadPart(uploadID, 1, 2)
+			second, _ := r.uploadPart(uploadID, 2, 1)
+			completion := r.newCompletion("key", uploadID, first, second)
+			object := completion.GetCommit().Object
+			object.Checksum, object.Crc64, object.IsImmutable = []byte(checksum), 7, isImmutable
+			return r.requireOutcome(kindCommitted, completion).VersionId
+		}
+		otherID, equalID := commitParts("other", false), commitParts("final", false)
+		commitParts("final", true)
+		r.requireOutcome(kindCommitted, r.newUndelete("key", equalID))
+		outcome := r.requireOutcome(expectedKind, r.newUndelete("key", otherID))
+		require.Equal(t, expectedKind == kindFailed, outcome.ViolatesImmutability)
+	}
+}
