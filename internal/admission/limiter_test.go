@@ -294,6 +294,17 @@ func TestOtherKeyAndMarkedOperationPassDuringShedding(t *testing.T) {
 	})
 }
 
+func TestDelayedAnswerKeepsUnboundedQueueWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiters(1)[0]
+		step := limiter.StartStep(WithoutQueueBound(t.Context()), leader)
+		time.Sleep(time.Second)
+		step.RecordAnswerIfFast()
+		require.Equal(t, time.Now(), limiter.boundsByKey[unboundedKeyID].answerTime)
+		require.EqualValues(t, initialLimit, limiter.windows[leader].limit)
+	})
+}
+
 // fillWindow returns the steps that hold all slots of leader.
 func fillWindow(t *testing.T, limiter *Limiter) (steps []Step) {
 	for range initialLimit {
