@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -230,5 +232,46 @@ func TestUpdateBucketRefusesToShortenTheLifetimeOfVersions(t *testing.T) {
 		f.setVersioning(client.VersioningSuspended)
 		time.Sleep(time.Minute)
 		f.requireUsage("", client.Usage{RetainedCount: 1, RetainedBytes: 7, DeleteMarkerCount: 1})
+	})
+}
+
+// The updater's requests take 100 ms each. So for some delay, the delete falls between its count and its update.
+func TestUnforcedUpdateKeepsVersionThatIsRetainedMeanwhile(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		updater := f.newClient("updater")
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.SetDelay("updater", node.Config.Name, 100*time.Millisecond)
+		}
+		update := client.BucketUpdate{Retention: new(time.Second), MayShortenRetention: true}
+		var keptBuckets []string
+		for index := range 12 {
+			name := fmt.Sprint("bucket-", index)
+			require.NoError(t, f.store.CreateBucket(f.ctx, name, client.BucketOptions{Retention: time.Hour}))
+			_, err := f.store.Put(f.ctx, name, "key", strings.NewReader("content"), client.PutOptions{})
+			require.NoError(t, err)
+			unforced := update
+			unforced.ProtectsRetainedVersions = true
+			result := make(chan error)
+			go func() { result <- updater.UpdateBucket(f.ctx, name, unforced) }()
+			time.Sleep(time.Duration(index)*50*time.Millisecond + 25*time.Millisecond)
+			_, err = f.store.Delete(f.ctx, name, "key", client.DeleteOptions{})
+			require.NoError(t, err)
+			info, err := f.store.GetBucket(f.ctx, name)
+			require.NoError(t, err)
+			if (<-result == nil) && (info.Retention == time.Hour) {
+				keptBuckets = append(keptBuckets, name)
+			}
+		}
+		require.NotEmpty(t, keptBuckets)
+		time.Sleep(10 * time.Second)
+		for _, name := range keptBuckets {
+			usage, err := f.store.GetUsage(f.ctx, name, "")
+			require.NoError(t, err)
+			require.EqualValues(t, 1, usage.RetainedCount, name)
+			require.NoError(t, f.store.UpdateBucket(f.ctx, name, update))
+			usage, err = f.store.GetUsage(f.ctx, name, "")
+			require.NoError(t, err)
+			require.Zero(t, usage.RetainedCount, name)
+		}
 	})
 }

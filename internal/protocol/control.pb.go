@@ -1313,6 +1313,8 @@ type UpdateBucketRequest struct {
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Required to lower retention_ms. The server ignores it unless the caller is an administrator or a node.
 	MayShortenRetention bool `protobuf:"varint,27,opt,name=may_shorten_retention,json=mayShortenRetention,proto3" json:"may_shorten_retention,omitempty"`
+	// As in RetentionPolicy.
+	KeepsEarlierLifetimes bool `protobuf:"varint,28,opt,name=keeps_earlier_lifetimes,json=keepsEarlierLifetimes,proto3" json:"keeps_earlier_lifetimes,omitempty"`
 	// If not 0, it is equal in every retry of the request.
 	ChangeId uint64 `protobuf:"fixed64,190,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// One without rules removes them.
@@ -1408,6 +1410,13 @@ func (x *UpdateBucketRequest) GetCaller() *Caller {
 func (x *UpdateBucketRequest) GetMayShortenRetention() bool {
 	if x != nil {
 		return x.MayShortenRetention
+	}
+	return false
+}
+
+func (x *UpdateBucketRequest) GetKeepsEarlierLifetimes() bool {
+	if x != nil {
+		return x.KeepsEarlierLifetimes
 	}
 	return false
 }
@@ -2964,7 +2973,7 @@ const file_control_proto_rawDesc = "" +
 	"versioning\x12\"\n" +
 	"\faudits_reads\x18\xd0\x05 \x01(\bR\vauditsReads\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
-	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xb9\x05\n" +
+	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xf1\x05\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2976,7 +2985,8 @@ const file_control_proto_rawDesc = "" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningH\x02R\n" +
 	"versioning\x88\x01\x01\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
-	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetention\x12\x1c\n" +
+	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetention\x126\n" +
+	"\x17keeps_earlier_lifetimes\x18\x1c \x01(\bR\x15keepsEarlierLifetimes\x12\x1c\n" +
 	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12=\n" +
 	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x122\n" +
 	"\brecoding\x18\xf4\x03 \x01(\v2\x15.cpstore.RecodeUpdateR\brecoding\x12'\n" +

@@ -408,6 +408,7 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	r.Cors = m.Cors.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	r.MayShortenRetention = m.MayShortenRetention
+	r.KeepsEarlierLifetimes = m.KeepsEarlierLifetimes
 	r.ChangeId = m.ChangeId
 	r.Lifecycle = m.Lifecycle.CloneVT()
 	r.Recoding = m.Recoding.CloneVT()
@@ -1496,6 +1497,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if this.MayShortenRetention != that.MayShortenRetention {
+		return false
+	}
+	if this.KeepsEarlierLifetimes != that.KeepsEarlierLifetimes {
 		return false
 	}
 	if !this.Lifecycle.EqualVT(that.Lifecycle) {
@@ -3431,6 +3435,18 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.KeepsEarlierLifetimes {
+		i--
+		if m.KeepsEarlierLifetimes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MayShortenRetention {
 		i--
 		if m.MayShortenRetention {
@@ -5236,6 +5252,9 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Versioning))
 	}
 	if m.MayShortenRetention {
+		n += 3
+	}
+	if m.KeepsEarlierLifetimes {
 		n += 3
 	}
 	if m.Lifecycle != nil {
@@ -9111,6 +9130,26 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayShortenRetention = bool(v != 0)
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsEarlierLifetimes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsEarlierLifetimes = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lifecycle", wireType)

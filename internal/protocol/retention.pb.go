@@ -85,8 +85,10 @@ type RetentionPolicy struct {
 	// With is_recovered, the exclusive bounds of the epoch of a lost policy. Both are 0 if v0.3.0 has set is_recovered.
 	SurvivingEpoch uint64 `protobuf:"varint,180,opt,name=surviving_epoch,json=survivingEpoch,proto3" json:"surviving_epoch,omitempty"`
 	RecoveryEpoch  uint64 `protobuf:"varint,181,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the map, from Revision5: the versions that a shard has retained under a longer lifetime keep that.
+	KeepsEarlierLifetimes bool `protobuf:"varint,182,opt,name=keeps_earlier_lifetimes,json=keepsEarlierLifetimes,proto3" json:"keeps_earlier_lifetimes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RetentionPolicy) Reset() {
@@ -159,6 +161,13 @@ func (x *RetentionPolicy) GetRecoveryEpoch() uint64 {
 		return x.RecoveryEpoch
 	}
 	return 0
+}
+
+func (x *RetentionPolicy) GetKeepsEarlierLifetimes() bool {
+	if x != nil {
+		return x.KeepsEarlierLifetimes
+	}
+	return false
 }
 
 // Undelete adds a current version with the content of a retained one. It needs Revision2.
@@ -321,7 +330,7 @@ var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x0fretention.proto\x12\acpstore\x1a\fobject.proto\"\xf4\x01\n" +
+	"\x0fretention.proto\x12\acpstore\x1a\fobject.proto\"\xad\x02\n" +
 	"\x0fRetentionPolicy\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x123\n" +
@@ -330,7 +339,8 @@ const file_retention_proto_rawDesc = "" +
 	"versioning\x12!\n" +
 	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\x12(\n" +
 	"\x0fsurviving_epoch\x18\xb4\x01 \x01(\x04R\x0esurvivingEpoch\x12&\n" +
-	"\x0erecovery_epoch\x18\xb5\x01 \x01(\x04R\rrecoveryEpoch\"\x9d\x01\n" +
+	"\x0erecovery_epoch\x18\xb5\x01 \x01(\x04R\rrecoveryEpoch\x127\n" +
+	"\x17keeps_earlier_lifetimes\x18\xb6\x01 \x01(\bR\x15keepsEarlierLifetimes\"\x9d\x01\n" +
 	"\bUndelete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12\x1d\n" +

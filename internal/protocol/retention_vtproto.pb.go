@@ -30,6 +30,7 @@ func (m *RetentionPolicy) CloneVT() *RetentionPolicy {
 	r.IsRecovered = m.IsRecovered
 	r.SurvivingEpoch = m.SurvivingEpoch
 	r.RecoveryEpoch = m.RecoveryEpoch
+	r.KeepsEarlierLifetimes = m.KeepsEarlierLifetimes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -108,6 +109,9 @@ func (this *RetentionPolicy) EqualVT(that *RetentionPolicy) bool {
 		return false
 	}
 	if this.RecoveryEpoch != that.RecoveryEpoch {
+		return false
+	}
+	if this.KeepsEarlierLifetimes != that.KeepsEarlierLifetimes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -208,6 +212,18 @@ func (m *RetentionPolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsEarlierLifetimes {
+		i--
+		if m.KeepsEarlierLifetimes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RecoveryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEpoch))
@@ -413,6 +429,9 @@ func (m *RetentionPolicy) SizeVT() (n int) {
 	if m.RecoveryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
 	}
+	if m.KeepsEarlierLifetimes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -613,6 +632,26 @@ func (m *RetentionPolicy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsEarlierLifetimes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsEarlierLifetimes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,6 +52,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A change of versioning ended the retention that a recovery had kept](versioning-drops-kept-retention.md)
 - [A bucket with versioning and no retention lost its earlier versions](versioning-expires-versions.md)
 - [A shorter retention destroyed retained runs without a warning](shorter-retention-destroys-runs.md)
+- [DeleteObjects of two versions needed a read grant](delete-objects-needs-read-grant.md)
+- [A shorter retention without `--force` destroyed a run that was removed meanwhile](shorter-retention-races-with-removal.md)
 
 ## Undelete
 
@@ -80,6 +82,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`undelete --recursive --version-id` left neither run published](undelete-version-unpublishes-both-runs.md)
 - [A paged listing omitted a version that was undeleted between two pages](version-listing-omits-undeleted.md)
 - [Acknowledged tags of a named version were lost beside an undelete](version-tags-lost-to-undelete.md)
+- [`undelete` replaced an immutable file by other bytes with its CRC](undelete-trusts-crc.md)
 
 ## Publishing and its claims
 
@@ -173,6 +176,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [watch --runs reported a saved copy of another run's manifest](watch-reports-saved-manifest.md)
 - [watch --runs reported a copy whose files were missing or wrong](watch-trusts-version-numbers.md)
 - [watch --runs skipped a run from before the upgrade that had lost a file](watch-skips-earlier-runs.md)
+- [A printing watch moved a trigger's cursor past an undelivered run](printing-watch-takes-no-lock.md)
+- [A webhook dropped `Host`, sent comments, and retried on a dead connection](webhook-drops-host.md)
 
 ## Old metadata disks and lost commits
 
@@ -210,6 +215,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A replaced metadata server evicted its successor](replaced-servers-boot-again.md)
 - [Replacements with the old host names pass the check for running servers](repointed-names-keep-old-generation.md)
 - [A suspended metadata server kept its generation lease](suspended-server-keeps-lease.md)
+- [An outage of the witnesses reclaimed versions that were in use](witness-outage-expires-leases.md)
 
 ## Recovery from a lost majority
 
@@ -376,6 +382,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A literal semicolon in a query got 400](semicolon-in-presigned-url.md)
 - [A Version 2 link to one version returned another](version2-link-drops-version-id.md)
 - [A Version 2 link lasted ten years, and listed other prefixes](version2-link-exceeds-scope.md)
+- [A recovery ended the reads of a deleted bucket](recovery-restamps-access-keys.md)
 
 ## The range guard and read sessions
 
@@ -477,6 +484,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [SIGHUP to `cpstore start` killed every node of the machine](start-sighup.md)
 - [A request timeout of 0 failed administrative commands](zero-request-timeout.md)
 - [A closed standard output advanced a cursor, and lost a secret](closed-output-loses-cursor-and-secret.md)
+- [The map cache deleted its user's files](map-cache-deletes-other-files.md)
 
 ## Mirroring
 

@@ -17,7 +17,6 @@ the caller consents. After a recovery of the control group, any `--retain` count
 **Rejected.** Counting only the versions that are due at once. It accepts `--retain 1s` directly after an `rm`, and needs a listing of the bucket
 or a scan of each shard. The chosen count is one counter per shard.
 
-**Limit.** The count and the update are two requests. A version that is retired between them, in a bucket that had none, gets the new lifetime,
-like one that is retired a moment later. A policy that changes between them makes the control group refuse the update.
+**Races.** A version that is retired between the count and the update [keeps its lifetime](shorter-retention-races-with-removal.md). A policy that changes between them makes the control group refuse the update.
 
 **Tests.** `TestShorterRetentionNeedsForceWhileVersionsAreRetained`, `TestUpdateBucketRefusesToShortenTheLifetimeOfVersions`.

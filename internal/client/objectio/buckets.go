@@ -176,7 +176,7 @@ func (c *Client) tryBucketUpdate(
 		}
 		err = cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
 			update.encodeRecoding(request), checkReadAuditRevision(view, request.GetAuditsReads()))
-		if (err == nil) && (update.ProtectsRetainedVersions || !update.MayShortenRetention) {
+		if (err == nil) && request.KeepsEarlierLifetimes {
 			err = c.checkRetainedVersionsAreKept(ctx, view, bucket, request)
 		}
 		return request, err

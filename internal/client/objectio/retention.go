@@ -41,6 +41,7 @@ func encodeRetention(retention time.Duration) (uint64, error) {
 
 func (u BucketUpdate) encodeRetentionPolicy(request *protocol.UpdateBucketRequest) error {
 	request.MayShortenRetention = u.MayShortenRetention
+	request.KeepsEarlierLifetimes = u.ProtectsRetainedVersions || !u.MayShortenRetention
 	if u.Versioning != nil {
 		request.Versioning = new(protocol.Versioning(*u.Versioning))
 	}
@@ -53,6 +54,7 @@ func (u BucketUpdate) encodeRetentionPolicy(request *protocol.UpdateBucketReques
 }
 
 // checkRetainedVersionsAreKept fails with ErrVersionsRetained if request may shorten the lifetime of a version.
+// A version that is retained after the count keeps its lifetime, by keeps_earlier_lifetimes.
 // The request's known_epoch makes the control group refuse it if the policy has changed since view.
 func (c *Client) checkRetainedVersionsAreKept(
 	ctx context.Context, view *clustermap.View, bucket *protocol.Bucket, request *protocol.UpdateBucketRequest,

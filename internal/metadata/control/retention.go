@@ -23,13 +23,17 @@ func (d *draft) changeRetentionPolicy(bucket *protocol.Bucket, request *protocol
 	previous := bucket.RetentionPolicy
 	policy := request.MergeRetentionPolicy(previous)
 	policy.Epoch = d.Epoch
+	policy.KeepsEarlierLifetimes = request.KeepsEarlierLifetimes
 	isUnchanged := (policy.RetentionMs == previous.GetRetentionMs()) && (policy.Versioning == previous.GetVersioning())
 	// The shards may have a policy that a recovery has lost. An administrator replaces it by repeating the map's.
 	recovery := d.findGroup(protocol.ControlGroupID).GetRecovery()
 	mayDifferInShards := previous.MayDifferInShards(recovery)
 	replacesLostPolicy := mayDifferInShards && (request.RetentionMs != nil) && request.MayShortenRetention
+	// Likewise for the earlier lifetimes that the shards may have kept.
+	endsEarlierLifetimes := previous.GetKeepsEarlierLifetimes() && !request.KeepsEarlierLifetimes &&
+		request.MayShortenRetention && ((request.RetentionMs != nil) || (request.Versioning != nil))
 	switch {
-	case isUnchanged && !replacesLostPolicy:
+	case isUnchanged && !replacesLostPolicy && !endsEarlierLifetimes:
 		return nil
 	case (policy.RetentionMs < previous.GetRetentionMs()) && !request.MayShortenRetention:
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,

@@ -2,9 +2,11 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -114,4 +116,83 @@ func TestCommitMarginExpiresNoVersionWithoutTimeLimit(t *testing.T) {
 	r.advanceTime(2 * pastLeaseMs)
 	require.Len(t, r.listVersions(""), 2)
 	r.requireVerdict(verdictKeep, stripe)
+}
+
+// The model gives each retired version a lifetime. Only a policy without keeps_earlier_lifetimes may shorten that.
+func TestUnforcedPolicyShortensNoRetainedVersion(t *testing.T) {
+	type retiredVersion struct{ ageMs, minLifetimeMs uint64 }
+	lifetimes := rapid.SampledFrom([]uint64{0, shortRetentionMs, 10_000, longRetentionMs})
+	rapid.Check(t, func(t *rapid.T) {
+		r := newReplica(t)
+		var lifetimeMs uint64
+		versions := map[string]*retiredVersion{}
+		keyCount := 0
+		countVersions := func(key string) int {
+			return len(slices.DeleteFunc(r.listVersions(key), func(entry *protocol.ListEntry) bool {
+				return entry.Object.IsDeleteMarker
+			}))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"retire": func(*rapid.T) {
+				keyCount++
+				key := fmt.Sprint(keyCount, "/")
+				r.putObject(key)
+				r.requireOutcome(kindCommitted, r.newDelete(key))
+				versions[key] = &retiredVersion{minLifetimeMs: lifetimeMs}
+			},
+			"set policy": func(t *rapid.T) {
+				lifetimeMs = lifetimes.Draw(t, "lifetimeMs")
+				r.setPolicy(versioningDisabled, lifetimeMs)
+				r.bucket.RetentionPolicy.KeepsEarlierLifetimes = rapid.Uint8Max(3).Draw(t, "mode") > 0
+				sync := &protocol.SyncBucket{ExpiresVersions: true}
+				r.requireSuccess(&protocol.Command{
+					BucketId: testBucketID, Operation: &protocol.Command_SyncBucket{SyncBucket: sync},
+				})
+				for _, version := range versions {
+					if !r.bucket.RetentionPolicy.KeepsEarlierLifetimes {
+						version.minLifetimeMs = min(version.minLifetimeMs, lifetimeMs)
+					}
+				}
+			},
+			"wait": func(t *rapid.T) {
+				elapsedMs := rapid.Uint64Range(1, 12_000).Draw(t, "elapsedMs")
+				r.advanceTime(elapsedMs)
+				for _, version := range versions {
+					version.ageMs += elapsedMs
+				}
+			},
+			"": func(t *rapid.T) {
+				for key, version := range versions {
+					if version.ageMs < version.minLifetimeMs {
+						require.Equal(t, 1, countVersions(key), key)
+					} else if version.ageMs > longRetentionMs+2*MaxTickElapsedMs {
+						require.Zero(t, countVersions(key), key)
+					}
+				}
+			},
+		})
+	})
+}
+
+func TestEarlierLifetimeCoversOnlyEarlierVersionsUntilAPolicyIsForced(t *testing.T) {
+	r := newReplica(t)
+	retireKey := func(key string) {
+		r.putObject(key)
+		r.requireOutcome(kindCommitted, r.newDelete(key))
+	}
+	r.setPolicy(versioningEnabled, 0)
+	retireKey("earlier")
+	r.setPolicy(versioningEnabled, shortRetentionMs)
+	r.bucket.RetentionPolicy.KeepsEarlierLifetimes = true
+	r.advanceTime(2 * MaxTickElapsedMs)
+	r.putObject("other")
+	r.advanceTime(MaxTickElapsedMs)
+	retireKey("later")
+	r.advanceTime(longRetentionMs)
+	require.Len(t, r.listVersions("earlier"), 2)
+	require.Empty(t, r.listVersions("later"))
+
+	r.setPolicy(versioningEnabled, shortRetentionMs)
+	r.advanceTime(2 * MaxTickElapsedMs)
+	require.Empty(t, r.listVersions("earlier"))
 }

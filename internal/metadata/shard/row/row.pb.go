@@ -604,8 +604,10 @@ type Bucket struct {
 	MinRetiredSequence uint64 `protobuf:"varint,15,opt,name=min_retired_sequence,json=minRetiredSequence,proto3" json:"min_retired_sequence,omitempty"`
 	// The highest SyncBucket.min_bucket_epoch.
 	MinExpiryEpoch uint64 `protobuf:"varint,150,opt,name=min_expiry_epoch,json=minExpiryEpoch,proto3" json:"min_expiry_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From Revision5. If it is set, min_retired_ms and min_retired_sequence cover only the later rows.
+	EarlierLifetime *EarlierLifetime `protobuf:"bytes,151,opt,name=earlier_lifetime,json=earlierLifetime,proto3" json:"earlier_lifetime,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -736,6 +738,84 @@ func (x *Bucket) GetMinExpiryEpoch() uint64 {
 	return 0
 }
 
+func (x *Bucket) GetEarlierLifetime() *EarlierLifetime {
+	if x != nil {
+		return x.EarlierLifetime
+	}
+	return nil
+}
+
+// EarlierLifetime applies to the rows that were retired before a policy with keeps_earlier_lifetimes shortened it.
+type EarlierLifetime struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LifetimeMs uint64                 `protobuf:"varint,1,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	// The exclusive upper bound of their retired_ms.
+	EndRetiredMs uint64 `protobuf:"varint,2,opt,name=end_retired_ms,json=endRetiredMs,proto3" json:"end_retired_ms,omitempty"`
+	// As in Bucket.
+	MinRetiredMs       uint64 `protobuf:"varint,3,opt,name=min_retired_ms,json=minRetiredMs,proto3" json:"min_retired_ms,omitempty"`
+	MinRetiredSequence uint64 `protobuf:"varint,4,opt,name=min_retired_sequence,json=minRetiredSequence,proto3" json:"min_retired_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *EarlierLifetime) Reset() {
+	*x = EarlierLifetime{}
+	mi := &file_row_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierLifetime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierLifetime) ProtoMessage() {}
+
+func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
+func (*EarlierLifetime) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EarlierLifetime) GetLifetimeMs() uint64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
+func (x *EarlierLifetime) GetEndRetiredMs() uint64 {
+	if x != nil {
+		return x.EndRetiredMs
+	}
+	return 0
+}
+
+func (x *EarlierLifetime) GetMinRetiredMs() uint64 {
+	if x != nil {
+		return x.MinRetiredMs
+	}
+	return 0
+}
+
+func (x *EarlierLifetime) GetMinRetiredSequence() uint64 {
+	if x != nil {
+		return x.MinRetiredSequence
+	}
+	return 0
+}
+
 // Version holds at most one of inline_data, a span and content_id.
 type Version struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +842,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +854,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +867,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{6}
+	return file_row_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Version) GetObject() *protocol.Object {
@@ -881,7 +961,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +973,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +986,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{7}
+	return file_row_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retained) GetVersion() *Version {
@@ -940,7 +1020,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1032,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1045,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{8}
+	return file_row_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Number) GetValue() uint64 {
@@ -997,7 +1077,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1089,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1102,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{9}
+	return file_row_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attempt) GetStripe() *protocol.Stripe {
@@ -1085,7 +1165,7 @@ type IndexedFragment struct {
 
 func (x *IndexedFragment) Reset() {
 	*x = IndexedFragment{}
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1177,7 @@ func (x *IndexedFragment) String() string {
 func (*IndexedFragment) ProtoMessage() {}
 
 func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1190,7 @@ func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexedFragment.ProtoReflect.Descriptor instead.
 func (*IndexedFragment) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{10}
+	return file_row_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexedFragment) GetDiskId() protocol.DiskID {
@@ -1138,7 +1218,7 @@ type DiskAudit struct {
 
 func (x *DiskAudit) Reset() {
 	*x = DiskAudit{}
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1230,7 @@ func (x *DiskAudit) String() string {
 func (*DiskAudit) ProtoMessage() {}
 
 func (x *DiskAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1243,7 @@ func (x *DiskAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAudit.ProtoReflect.Descriptor instead.
 func (*DiskAudit) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{11}
+	return file_row_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiskAudit) GetOpenCount() uint64 {
@@ -1192,7 +1272,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1284,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1297,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{12}
+	return file_row_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copy) GetFragmentId() []byte {
@@ -1255,7 +1335,7 @@ type Garbage struct {
 
 func (x *Garbage) Reset() {
 	*x = Garbage{}
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1347,7 @@ func (x *Garbage) String() string {
 func (*Garbage) ProtoMessage() {}
 
 func (x *Garbage) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1360,7 @@ func (x *Garbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Garbage.ProtoReflect.Descriptor instead.
 func (*Garbage) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{13}
+	return file_row_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Garbage) GetVersion() *Version {
@@ -1323,7 +1403,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1415,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1428,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{14}
+	return file_row_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetOutcome() *protocol.Outcome {
@@ -1390,7 +1470,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_row_proto_msgTypes[15]
+	mi := &file_row_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1482,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[15]
+	mi := &file_row_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1495,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{15}
+	return file_row_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Upload) GetUpload() *protocol.Upload {
@@ -1474,7 +1554,7 @@ type RunUpload struct {
 
 func (x *RunUpload) Reset() {
 	*x = RunUpload{}
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1566,7 @@ func (x *RunUpload) String() string {
 func (*RunUpload) ProtoMessage() {}
 
 func (x *RunUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1579,7 @@ func (x *RunUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunUpload.ProtoReflect.Descriptor instead.
 func (*RunUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{16}
+	return file_row_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RunUpload) GetName() *protocol.RunUploadName {
@@ -1551,7 +1631,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1643,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1656,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{17}
+	return file_row_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Member) GetContent() *protocol.Object {
@@ -1621,7 +1701,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_row_proto_msgTypes[18]
+	mi := &file_row_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1713,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[18]
+	mi := &file_row_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1726,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{18}
+	return file_row_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1697,7 +1777,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_row_proto_msgTypes[19]
+	mi := &file_row_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1789,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[19]
+	mi := &file_row_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1802,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{19}
+	return file_row_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Intent) GetIndex() uint64 {
@@ -1785,7 +1865,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[20]
+	mi := &file_row_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1877,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[20]
+	mi := &file_row_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1890,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{20}
+	return file_row_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Timer) GetBucketId() protocol.BucketID {
@@ -1879,7 +1959,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[21]
+	mi := &file_row_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1971,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[21]
+	mi := &file_row_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1984,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{21}
+	return file_row_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -1971,7 +2051,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13has_previous_period\x18\x04 \x01(\bR\x11hasPreviousPeriod\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xd4\x04\n" +
+	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\x9e\x05\n" +
 	"\x06Bucket\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12'\n" +
@@ -1987,7 +2067,14 @@ const file_row_proto_rawDesc = "" +
 	"\x13delete_marker_count\x18\r \x01(\x04R\x11deleteMarkerCount\x12$\n" +
 	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
 	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\x12)\n" +
-	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xa1\x03\n" +
+	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\x12H\n" +
+	"\x10earlier_lifetime\x18\x97\x01 \x01(\v2\x1c.cpstore.row.EarlierLifetimeR\x0fearlierLifetime\"\xb0\x01\n" +
+	"\x0fEarlierLifetime\x12\x1f\n" +
+	"\vlifetime_ms\x18\x01 \x01(\x04R\n" +
+	"lifetimeMs\x12$\n" +
+	"\x0eend_retired_ms\x18\x02 \x01(\x04R\fendRetiredMs\x12$\n" +
+	"\x0emin_retired_ms\x18\x03 \x01(\x04R\fminRetiredMs\x120\n" +
+	"\x14min_retired_sequence\x18\x04 \x01(\x04R\x12minRetiredSequence\"\xa1\x03\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
@@ -2106,7 +2193,7 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_row_proto_goTypes = []any{
 	(*State)(nil),                    // 0: cpstore.row.State
 	(*AgeOrigin)(nil),                // 1: cpstore.row.AgeOrigin
@@ -2114,57 +2201,59 @@ var file_row_proto_goTypes = []any{
 	(*ClockWindow)(nil),              // 3: cpstore.row.ClockWindow
 	(*Cursor)(nil),                   // 4: cpstore.row.Cursor
 	(*Bucket)(nil),                   // 5: cpstore.row.Bucket
-	(*Version)(nil),                  // 6: cpstore.row.Version
-	(*Retained)(nil),                 // 7: cpstore.row.Retained
-	(*Number)(nil),                   // 8: cpstore.row.Number
-	(*Attempt)(nil),                  // 9: cpstore.row.Attempt
-	(*IndexedFragment)(nil),          // 10: cpstore.row.IndexedFragment
-	(*DiskAudit)(nil),                // 11: cpstore.row.DiskAudit
-	(*Copy)(nil),                     // 12: cpstore.row.Copy
-	(*Garbage)(nil),                  // 13: cpstore.row.Garbage
-	(*Outcome)(nil),                  // 14: cpstore.row.Outcome
-	(*Upload)(nil),                   // 15: cpstore.row.Upload
-	(*RunUpload)(nil),                // 16: cpstore.row.RunUpload
-	(*Member)(nil),                   // 17: cpstore.row.Member
-	(*Part)(nil),                     // 18: cpstore.row.Part
-	(*Intent)(nil),                   // 19: cpstore.row.Intent
-	(*Timer)(nil),                    // 20: cpstore.row.Timer
-	(*ClosedUpload)(nil),             // 21: cpstore.row.ClosedUpload
-	(*protocol.RetentionPolicy)(nil), // 22: cpstore.RetentionPolicy
-	(*protocol.Object)(nil),          // 23: cpstore.Object
-	(*protocol.Stripe)(nil),          // 24: cpstore.Stripe
-	(*protocol.Span)(nil),            // 25: cpstore.Span
-	(*protocol.Outcome)(nil),         // 26: cpstore.Outcome
-	(*protocol.Upload)(nil),          // 27: cpstore.Upload
-	(*protocol.RunUploadName)(nil),   // 28: cpstore.RunUploadName
-	(*protocol.DirectorySet)(nil),    // 29: cpstore.DirectorySet
+	(*EarlierLifetime)(nil),          // 6: cpstore.row.EarlierLifetime
+	(*Version)(nil),                  // 7: cpstore.row.Version
+	(*Retained)(nil),                 // 8: cpstore.row.Retained
+	(*Number)(nil),                   // 9: cpstore.row.Number
+	(*Attempt)(nil),                  // 10: cpstore.row.Attempt
+	(*IndexedFragment)(nil),          // 11: cpstore.row.IndexedFragment
+	(*DiskAudit)(nil),                // 12: cpstore.row.DiskAudit
+	(*Copy)(nil),                     // 13: cpstore.row.Copy
+	(*Garbage)(nil),                  // 14: cpstore.row.Garbage
+	(*Outcome)(nil),                  // 15: cpstore.row.Outcome
+	(*Upload)(nil),                   // 16: cpstore.row.Upload
+	(*RunUpload)(nil),                // 17: cpstore.row.RunUpload
+	(*Member)(nil),                   // 18: cpstore.row.Member
+	(*Part)(nil),                     // 19: cpstore.row.Part
+	(*Intent)(nil),                   // 20: cpstore.row.Intent
+	(*Timer)(nil),                    // 21: cpstore.row.Timer
+	(*ClosedUpload)(nil),             // 22: cpstore.row.ClosedUpload
+	(*protocol.RetentionPolicy)(nil), // 23: cpstore.RetentionPolicy
+	(*protocol.Object)(nil),          // 24: cpstore.Object
+	(*protocol.Stripe)(nil),          // 25: cpstore.Stripe
+	(*protocol.Span)(nil),            // 26: cpstore.Span
+	(*protocol.Outcome)(nil),         // 27: cpstore.Outcome
+	(*protocol.Upload)(nil),          // 28: cpstore.Upload
+	(*protocol.RunUploadName)(nil),   // 29: cpstore.RunUploadName
+	(*protocol.DirectorySet)(nil),    // 30: cpstore.DirectorySet
 }
 var file_row_proto_depIdxs = []int32{
 	4,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
 	3,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
 	2,  // 2: cpstore.row.State.aborted_ranges:type_name -> cpstore.row.TimeRange
 	1,  // 3: cpstore.row.State.age_origin:type_name -> cpstore.row.AgeOrigin
-	22, // 4: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	23, // 5: cpstore.row.Version.object:type_name -> cpstore.Object
-	24, // 6: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	25, // 7: cpstore.row.Version.span:type_name -> cpstore.Span
-	6,  // 8: cpstore.row.Retained.version:type_name -> cpstore.row.Version
-	24, // 9: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
-	12, // 10: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
-	10, // 11: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
-	6,  // 12: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	26, // 13: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	27, // 14: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	28, // 15: cpstore.row.RunUpload.name:type_name -> cpstore.RunUploadName
-	23, // 16: cpstore.row.Member.content:type_name -> cpstore.Object
-	25, // 17: cpstore.row.Member.span:type_name -> cpstore.Span
-	29, // 18: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
-	28, // 19: cpstore.row.Timer.run_upload:type_name -> cpstore.RunUploadName
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	23, // 4: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	6,  // 5: cpstore.row.Bucket.earlier_lifetime:type_name -> cpstore.row.EarlierLifetime
+	24, // 6: cpstore.row.Version.object:type_name -> cpstore.Object
+	25, // 7: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	26, // 8: cpstore.row.Version.span:type_name -> cpstore.Span
+	7,  // 9: cpstore.row.Retained.version:type_name -> cpstore.row.Version
+	25, // 10: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	13, // 11: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
+	11, // 12: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
+	7,  // 13: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
+	27, // 14: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	28, // 15: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	29, // 16: cpstore.row.RunUpload.name:type_name -> cpstore.RunUploadName
+	24, // 17: cpstore.row.Member.content:type_name -> cpstore.Object
+	26, // 18: cpstore.row.Member.span:type_name -> cpstore.Span
+	30, // 19: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
+	29, // 20: cpstore.row.Timer.run_upload:type_name -> cpstore.RunUploadName
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
@@ -2172,15 +2261,15 @@ func file_row_proto_init() {
 	if File_row_proto != nil {
 		return
 	}
-	file_row_proto_msgTypes[6].OneofWrappers = []any{}
-	file_row_proto_msgTypes[15].OneofWrappers = []any{}
+	file_row_proto_msgTypes[7].OneofWrappers = []any{}
+	file_row_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,6 +194,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.MinRetiredMs = m.MinRetiredMs
 	r.MinRetiredSequence = m.MinRetiredSequence
 	r.MinExpiryEpoch = m.MinExpiryEpoch
+	r.EarlierLifetime = m.EarlierLifetime.CloneVT()
 	if rhs := m.RetentionPolicy; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *protocol.RetentionPolicy
@@ -211,6 +212,26 @@ func (m *Bucket) CloneVT() *Bucket {
 }
 
 func (m *Bucket) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *EarlierLifetime) CloneVT() *EarlierLifetime {
+	if m == nil {
+		return (*EarlierLifetime)(nil)
+	}
+	r := new(EarlierLifetime)
+	r.LifetimeMs = m.LifetimeMs
+	r.EndRetiredMs = m.EndRetiredMs
+	r.MinRetiredMs = m.MinRetiredMs
+	r.MinRetiredSequence = m.MinRetiredSequence
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *EarlierLifetime) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -967,11 +988,42 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 	if this.MinExpiryEpoch != that.MinExpiryEpoch {
 		return false
 	}
+	if !this.EarlierLifetime.EqualVT(that.EarlierLifetime) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Bucket) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Bucket)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *EarlierLifetime) EqualVT(that *EarlierLifetime) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.LifetimeMs != that.LifetimeMs {
+		return false
+	}
+	if this.EndRetiredMs != that.EndRetiredMs {
+		return false
+	}
+	if this.MinRetiredMs != that.MinRetiredMs {
+		return false
+	}
+	if this.MinRetiredSequence != that.MinRetiredSequence {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *EarlierLifetime) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*EarlierLifetime)
 	if !ok {
 		return false
 	}
@@ -2026,6 +2078,18 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierLifetime != nil {
+		size, err := m.EarlierLifetime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.MinExpiryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinExpiryEpoch))
 		i--
@@ -2122,6 +2186,59 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.ObjectCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EarlierLifetime) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EarlierLifetime) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EarlierLifetime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinRetiredSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetiredSequence))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.MinRetiredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetiredMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.EndRetiredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndRetiredMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.LifetimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifetimeMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3539,6 +3656,32 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.MinExpiryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinExpiryEpoch))
+	}
+	if m.EarlierLifetime != nil {
+		l = m.EarlierLifetime.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *EarlierLifetime) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LifetimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LifetimeMs))
+	}
+	if m.EndRetiredMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndRetiredMs))
+	}
+	if m.MinRetiredMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetiredMs))
+	}
+	if m.MinRetiredSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetiredSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5544,6 +5687,169 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinExpiryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierLifetime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EarlierLifetime == nil {
+				m.EarlierLifetime = &EarlierLifetime{}
+			}
+			if err := m.EarlierLifetime.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EarlierLifetime) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EarlierLifetime: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EarlierLifetime: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeMs", wireType)
+			}
+			m.LifetimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndRetiredMs", wireType)
+			}
+			m.EndRetiredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndRetiredMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRetiredMs", wireType)
+			}
+			m.MinRetiredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRetiredMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRetiredSequence", wireType)
+			}
+			m.MinRetiredSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRetiredSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
