@@ -102,7 +102,7 @@ var mutants = []mutant{
 		faultKinds:       "duplicate",
 		expectedPromises: []history.Promise{history.Retention},
 		substitutions: []substitution{
-			{"internal/metadata/shard/retention.go", "GetLifetimeMs())", "GetLifetimeMs() / 2)"},
+			{"internal/metadata/shard/retention.go", "FromShardTime(lifetimeMs)", "FromShardTime(lifetimeMs / 2)"},
 		},
 	},
 	{
