@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
 )
 
 const rewrittenFileBytes = 3 << 20
@@ -119,6 +120,7 @@ func TestRewriteThroughAMappingIsDetected(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 		f.requireRewritesAreDetected(directory, func() {
+			assert.NoError(t, instrument.WaitForClockTick(directory))
 			mapping[0]++
 			mapping[rewrittenFileBytes-1]++
 		})

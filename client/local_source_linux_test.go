@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -169,6 +170,7 @@ func TestVerifyReportsAWriteThroughAMappingDuringTheCall(t *testing.T) {
 			Directory: directory,
 			Progress: func(progress client.Progress) {
 				if progress.DoneFileCount == progress.TotalFileCount {
+					assert.NoError(t, instrument.WaitForClockTick(directory))
 					mapping[0] = 1
 				}
 			},

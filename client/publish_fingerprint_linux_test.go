@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
+	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
 )
 
 // writeConclusiveRun returns a directory with one file, or skips the test if a write may leave its state equal.
@@ -19,7 +20,7 @@ func writeConclusiveRun(t *testing.T) (directory, path string) {
 	path = filepath.Join(directory, "reads")
 	state, err := localfile.ReadState(path)
 	require.NoError(t, err)
-	if !state.HasChangeTime() || state.MayBeMapped {
+	if !state.HasLocalClock() {
 		t.Skip("the temporary directory has no conclusive timestamps")
 	}
 	return directory, path
@@ -64,8 +65,19 @@ func TestRepeatedPublishReadsOnlyChangedDirectories(t *testing.T) {
 }
 
 func TestRepeatedPublishDetectsAWriteThroughAMapping(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	t.Run("disk", func(t *testing.T) {
 		directory, path := writeConclusiveRun(t)
+		checkRepeatedPublishOfMappedFile(t, directory, path)
+	})
+	t.Run("tmpfs", func(t *testing.T) {
+		directory := mountFileSystem(t, "tmpfs", "size=1m")
+		require.NoError(t, os.WriteFile(directory+"/reads", []byte("ACGT"), 0o600))
+		checkRepeatedPublishOfMappedFile(t, directory, directory+"/reads")
+	})
+}
+
+func checkRepeatedPublishOfMappedFile(t *testing.T, directory, path string) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
 		file, err := os.OpenFile(path, os.O_RDWR, 0)
 		require.NoError(t, err)
 		defer file.Close()
@@ -76,6 +88,7 @@ func TestRepeatedPublishDetectsAWriteThroughAMapping(t *testing.T) {
 		mapping[0] = 'T'
 		_, err = f.publishRun(directory, "run")
 		require.NoError(t, err)
+		require.NoError(t, instrument.WaitForClockTick(directory))
 		mapping[1] = 'T'
 		_, err = f.publishRun(directory, "run")
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)

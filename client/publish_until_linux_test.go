@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -44,11 +45,15 @@ func mountWithFrozenTimes(t *testing.T) (directory, mountPoint string) {
 	directory = writeRun(t, fstest.MapFS{
 		"a": {Data: testutil.GenerateBytes(1 << 20)}, "b": {Data: testutil.GenerateBytes(1 << 20)},
 	})
-	mountPoint = t.TempDir()
 	root, err := fusefs.NewLoopbackRoot(directory)
 	require.NoError(t, err)
 	// Without timeouts in the options, the kernel caches no attribute.
-	fileSystem := frozenTimesFileSystem{fusefs.NewNodeFS(root, &fusefs.Options{})}
+	return directory, mountRawFileSystem(t, frozenTimesFileSystem{fusefs.NewNodeFS(root, &fusefs.Options{})})
+}
+
+// mountRawFileSystem returns the mount point, or skips the test.
+func mountRawFileSystem(t *testing.T, fileSystem fuse.RawFileSystem) string {
+	mountPoint := t.TempDir()
 	server, err := fuse.NewServer(fileSystem, mountPoint, &fuse.MountOptions{DirectMount: true})
 	if err != nil {
 		t.Skipf("FUSE is not available: %v", err)
@@ -56,7 +61,7 @@ func mountWithFrozenTimes(t *testing.T) (directory, mountPoint string) {
 	go server.Serve()
 	require.NoError(t, server.WaitMount())
 	t.Cleanup(func() { require.NoError(t, server.Unmount()) })
-	return directory, mountPoint
+	return mountPoint
 }
 
 func TestPublishUntilReadsAgainWithoutAChangeTime(t *testing.T) {
@@ -113,6 +118,7 @@ func TestPublishUntilDetectsWritesThroughAMapping(t *testing.T) {
 				mapping[0]++
 				p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
 				time.Sleep(settleTime)
+				require.NoError(t, instrument.WaitForClockTick(directory))
 				mapping[0]++
 				if isUnmapped {
 					require.NoError(t, syscall.Munmap(mapping))

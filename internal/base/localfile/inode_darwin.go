@@ -21,5 +21,6 @@ func readInode(file *os.File, info fs.FileInfo) inodeState {
 	return inodeState{
 		number: status.Ino, changedUnixNs: status.Ctimespec.Nano(),
 		hasChangeTime: slices.Contains([]string{"apfs", "hfs", "nfs"}, fileSystemType),
+		isCoherent:    fileSystem.Flags&unix.MNT_LOCAL != 0,
 	}
 }

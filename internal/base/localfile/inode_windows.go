@@ -36,6 +36,7 @@ func readHandleInode(handle windows.Handle) inodeState {
 	if (err == nil) && (basic.changeTime != windows.Filetime{}) {
 		inode.changedUnixNs = basic.changeTime.Nanoseconds()
 		inode.hasChangeTime = isOnLocalNTFS(handle)
+		inode.isCoherent = inode.hasChangeTime
 	}
 	return inode
 }

@@ -21,8 +21,8 @@ func convertStatus(status *unix.Stat_t) State {
 	}
 }
 
-// readLocalState is ReadState, if isRead.
-func (r *StateReader) readLocalState(path string) (_ State, isRead bool) {
+// readLocalState is ReadNextState, if isRead.
+func (r *StateReader) readLocalState(path string, earlier State) (_ State, isRead bool) {
 	if r.hasOtherFileSystem.Load() {
 		return State{}, false
 	}
@@ -46,14 +46,16 @@ func (r *StateReader) readLocalState(path string) (_ State, isRead bool) {
 	state := convertStatus(&status)
 	inode := inodeState{
 		number: state.number, changedUnixNs: state.changedUnixNs, hasChangeTime: true, stampsEveryWriter: true,
+		isOwned: hasOwnerRights(status.Uid),
 	}
-	return state.addInode(inode, func() (bool, bool) { return probeReadLease(uintptr(descriptor)) }), true
+	cleanFile := func(maxDirtyBytes int64) bool { return cleanPages(uintptr(descriptor), inode, maxDirtyBytes) }
+	return state.addInode(inode, earlier).checkMappings(inode, earlier, 0, cleanFile), true
 }
 
 // ReadIfUnwritten fills destination, which has the size of s, from the file at path. With isRead, that is the content
 // which the file had at s. Otherwise the content of destination is arbitrary, and nothing is known about the file.
 func (s State) ReadIfUnwritten(path string, destination []byte) (isRead bool) {
-	if !s.isSettled || (int64(len(destination)) != s.Size) {
+	if !s.IsSettled() || (int64(len(destination)) != s.Size) {
 		return false
 	}
 	flags := sourceFlags

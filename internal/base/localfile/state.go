@@ -4,25 +4,24 @@ import (
 	"cmp"
 	"encoding/binary"
 	"io/fs"
+	"math"
 	"os"
-	"sync/atomic"
 	"time"
 )
 
 // clockTick exceeds the interval at which Linux and Windows advance the clock that stamps files.
 const clockTick = 20 * time.Millisecond
 
-// State is an observation of the attributes of a regular file that a write changes. Equal states imply that the
-// file was not written between GetConclusiveTime of the earlier one and the later one, unless MayBeMapped is set.
+// State is an observation of the attributes of a regular file or a directory that a write changes. Equal states imply
+// that it was not written between GetConclusiveTime of the earlier one and the later one, unless MayBeMapped is set.
 type State struct {
 	Size       int64
 	ModifiedAt time.Time
 	Mode       fs.FileMode
 	// MayBeMapped is set if a process may write the file through a shared mapping, which changes no attribute.
 	MayBeMapped bool
-	// isSettled is set if the file had no writer, and any later write gets a change time that a stat shows.
-	isSettled bool
-	// isOwned is set if the process may request a lease, and so has the rights of the file's owner.
+	settlement  settlement
+	// isOwned is set if the process has the rights of the file's owner.
 	isOwned bool
 	// These three are those of inodeState. A run has up to 10 million states, which this layout keeps at 64 bytes.
 	hasChangeTime bool
@@ -31,6 +30,17 @@ type State struct {
 	// observedOffset is the time of the observation since clockOrigin, and not 0.
 	observedOffset time.Duration
 }
+
+// settlement says whether a stat alone will show any later write.
+type settlement uint8
+
+const (
+	// neverSettled is the value for a file system without inodeState.stampsEveryWriter.
+	neverSettled settlement = iota
+	// notYetSettled means that the timestamp is current, or that the file may have dirty pages.
+	notYetSettled
+	settled
+)
 
 var clockOrigin = time.Now().Add(-time.Nanosecond)
 
@@ -47,32 +57,89 @@ type inodeState struct {
 	// changedUnixNs is the inode's change time, or 0. A writer cannot restore it, as `cp -p` restores the
 	// modification time, but chmod, link and rename advance it too.
 	changedUnixNs int64
-	// hasChangeTime is set if the file system is known to maintain changedUnixNs. FAT has no such time, and Samba
-	// and many FUSE file systems report the modification time in its place.
+	// hasChangeTime is set if the file system is known to maintain changedUnixNs, and to keep number. FAT has no such
+	// time, and Samba and many FUSE file systems report the modification time in its place. All of those may
+	// assign a new number once the kernel has evicted the inode.
 	hasChangeTime bool
-	// hidesMappedWrites is set if neither probeWriters nor the timestamps exclude a write through a mapping.
+	// hidesMappedWrites is set if not even the first store to a clean page is certain to update the timestamps.
 	hidesMappedWrites bool
 	// stampsEveryWriter is set if the file system uses the local clock, has no attribute cache,
-	// and updates the change time at the first store through a new mapping.
+	// and updates the change time at the first store to a clean page.
 	stampsEveryWriter bool
+	// isLocal is set if only this kernel changes the file system, so that inotify reports every change.
+	isLocal bool
+	// isCoherent is set if an open is known to bypass any cache of attributes and listings.
+	isCoherent bool
+	isOwned    bool
+	device     uint64
 }
+
+const (
+	// GetState writes back at most this fraction of a recent file, since a second read of the file costs less than more.
+	maxWritebackDivisor = 8
+	// GetState waits for the timestamp of a file of this size to become conclusive, to avoid its second read.
+	minAwaitedBytes = 64 << 20
+)
 
 // GetState returns the state of file, whose Stat has just returned info.
 func GetState(file *os.File, info fs.FileInfo) State {
-	state := State{Size: info.Size(), Mode: info.Mode(), ModifiedAt: info.ModTime()}
-	return state.addInode(readInode(file, info), func() (bool, bool) { return probeWriters(file) })
+	inode := readInode(file, info)
+	state := convertInfo(info).addInode(inode, State{})
+	if state.Size >= minAwaitedBytes {
+		state.WaitForActiveWriter()
+	}
+	return state.checkMappings(inode, State{}, state.Size/maxWritebackDivisor+1, getPageCleaner(file, inode))
 }
 
-// addInode completes a state that has only its size, mode and modification time. probe is probeWriters for its file.
-func (s State) addInode(inode inodeState, probe func() (hasWriter, isKnown bool)) State {
-	now := time.Now()
-	s.observedOffset = now.Sub(clockOrigin)
+func convertInfo(info fs.FileInfo) State {
+	return State{Size: info.Size(), Mode: info.Mode(), ModifiedAt: info.ModTime()}
+}
+
+// addInode completes a state that has only its size, mode and modification time, apart from checkMappings.
+// If it equals earlier, which may be zero, it inherits the time of that observation.
+func (s State) addInode(inode inodeState, earlier State) State {
+	s.observedOffset = time.Since(clockOrigin)
 	s.hasChangeTime, s.number, s.changedUnixNs = inode.hasChangeTime, inode.number, inode.changedUnixNs
-	hasWriter, isKnown := probe()
-	age := now.Sub(s.getTimestamp())
-	s.MayBeMapped = hasWriter || (!isKnown && (age < getMaxWritebackDelay())) || inode.hidesMappedWrites
-	s.isSettled = inode.stampsEveryWriter && !s.MayBeMapped && (age > s.getTimestampResolution()+clockTick)
-	s.isOwned = isKnown
+	s.isOwned = inode.isOwned
+	if s.isRepetitionOf(earlier) {
+		s.observedOffset = earlier.observedOffset
+	}
+	return s
+}
+
+func (s State) isRepetitionOf(earlier State) bool {
+	return !earlier.IsZero() && !s.IsChangedSince(earlier) && !s.IsRenumberedSince(earlier)
+}
+
+// pageCleaner writes back the dirty pages of a file unless they exceed maxDirtyBytes, and reports whether none is left.
+type pageCleaner func(maxDirtyBytes int64) (isClean bool)
+
+// checkMappings sets MayBeMapped and settlement. Only a store to a clean page updates the timestamps, so the pages must
+// be clean at a time when that update would be visible. A recent file may still be written, so a first observation
+// writes back at most maxRecentBytes of it.
+func (s State) checkMappings(inode inodeState, earlier State, maxRecentBytes int64, cleanPages pageCleaner) State {
+	now := time.Now()
+	age := now.Sub(s.GetChangeTime())
+	isRecent := age < getMaxWritebackDelay()
+	isOld := age > s.getTimestampResolution()+clockTick
+	isClean := false
+	switch {
+	case inode.hidesMappedWrites:
+	case !inode.stampsEveryWriter:
+		// Another host may have dirty pages, or the timestamps may change only at the writeback.
+		isClean = !isRecent && cleanPages(math.MaxInt64)
+	case !isRecent, s.isRepetitionOf(earlier) && (isOld || !now.Before(s.GetConclusiveTime())):
+		isClean = cleanPages(math.MaxInt64)
+	case isOld && (maxRecentBytes > 0):
+		isClean = cleanPages(maxRecentBytes)
+	}
+	s.MayBeMapped = !isClean
+	switch {
+	case inode.stampsEveryWriter && isClean:
+		s.settlement = settled
+	case inode.stampsEveryWriter:
+		s.settlement = notYetSettled
+	}
 	return s
 }
 
@@ -86,53 +153,17 @@ func (s State) isConfirmedBy(info fs.FileInfo) bool {
 
 // isConfirmedByState uses only the attributes of current that a stat returns.
 func (s State) isConfirmedByState(current State) bool {
-	return s.isSettled && !current.IsChangedSince(s)
+	return s.IsSettled() && !current.IsChangedSince(s)
 }
 
-// GetNextState is GetState for a file that had the state s. It usually needs no system call.
+// GetNextState is GetState for a file that had the state s. It usually needs no system call, and writes back no
+// recent file.
 func (s State) GetNextState(file *os.File, info fs.FileInfo) State {
 	if s.isConfirmedBy(info) {
 		return s
 	}
-	return GetState(file, info)
-}
-
-// StateReader reads the states of the files in one scan. The zero value is ready, and is safe for concurrent use.
-type StateReader struct {
-	// stampingDevice is 0, or the device number of a file system with inodeState.stampsEveryWriter.
-	stampingDevice atomic.Uint64
-	// hasOtherFileSystem is set once a file was found on a file system without that.
-	hasOtherFileSystem atomic.Bool
-}
-
-// ReadNextState is ReadState for a path that had the state earlier, which may be zero. It usually needs only a stat.
-func (r *StateReader) ReadNextState(path string, earlier State) (State, error) {
-	if earlier.isSettled {
-		info, err := os.Stat(path)
-		if (err == nil) && earlier.isConfirmedBy(info) {
-			return earlier, nil
-		}
-	}
-	state, isRead := r.readLocalState(path)
-	if isRead {
-		return state, nil
-	}
-	return ReadState(path)
-}
-
-// ReadState returns the state of the file at path. It opens the file, because NFS may answer
-// a stat from its attribute cache, but revalidates the cache on open.
-func ReadState(path string) (State, error) {
-	file, err := OpenSource(path)
-	if err != nil {
-		return State{}, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return State{}, err
-	}
-	return GetState(file, info), nil
+	inode := readInode(file, info)
+	return convertInfo(info).addInode(inode, s).checkMappings(inode, State{}, 0, getPageCleaner(file, inode))
 }
 
 // IsZero reports whether s is the zero State, which describes no file. Each attribute of a file may be zero.
@@ -143,10 +174,16 @@ func (s State) IsModifiedSince(earlier State) bool {
 	return s.Size != earlier.Size || !s.ModifiedAt.Equal(earlier.ModifiedAt)
 }
 
-// IsInodeChangedSince reports whether the inode or its change time differs. Unless IsModifiedSince
+// IsInodeChangedSince reports whether the change time or a persistent inode number differs. Unless IsModifiedSince
 // holds too, only the content shows whether the file was written.
 func (s State) IsInodeChangedSince(earlier State) bool {
-	return (s.changedUnixNs != earlier.changedUnixNs) || (s.number != earlier.number)
+	return (s.changedUnixNs != earlier.changedUnixNs) || (earlier.hasChangeTime && (s.number != earlier.number))
+}
+
+// IsRenumberedSince reports whether the inode number differs on a file system that need not keep it. The path may
+// then name another file, but a later observation may have yet another number without any change.
+func (s State) IsRenumberedSince(earlier State) bool {
+	return !earlier.hasChangeTime && (s.number != earlier.number)
 }
 
 // IsChangedSince is IsModifiedSince or IsInodeChangedSince.
@@ -157,8 +194,14 @@ func (s State) IsChangedSince(earlier State) bool {
 // HasChangeTime is false if a write may leave the state equal, provided that its writer restores the modification time.
 func (s State) HasChangeTime() bool { return s.hasChangeTime }
 
-// IsSettled reports whether the conclusive time of s is that of its observation.
-func (s State) IsSettled() bool { return s.isSettled }
+// IsSettled reports whether the conclusive time of s has passed, and a stat will show any later write.
+func (s State) IsSettled() bool { return s.settlement == settled }
+
+// CanSettle reports whether StateReader.ReadNextState will settle s after its conclusive time, if it is unchanged.
+func (s State) CanSettle() bool { return s.settlement == notYetSettled }
+
+// HasLocalClock reports whether GetChangeTime may be compared with the time of this host.
+func (s State) HasLocalClock() bool { return s.settlement != neverSettled }
 
 // GetInodeNumber returns 0 if the system has none.
 func (s State) GetInodeNumber() uint64 { return s.number }
@@ -174,7 +217,7 @@ func (s State) AppendFingerprint(encoded []byte) []byte {
 // GetConclusiveTime returns the local time from which a write gets another timestamp than the observed one.
 // Unless s is settled, it does not compare the timestamp with the local clock, so a file server's clock may be skewed.
 func (s State) GetConclusiveTime() time.Time {
-	if s.isSettled {
+	if s.IsSettled() {
 		return s.getObservationTime()
 	}
 	return s.getObservationTime().Add(s.getTimestampResolution() + clockTick)
@@ -185,15 +228,15 @@ func (s State) GetConclusiveTime() time.Time {
 func (s State) WaitForActiveWriter() {
 	resolution := s.getTimestampResolution()
 	observedAt := s.getObservationTime()
-	age := observedAt.Sub(s.getTimestamp())
+	age := observedAt.Sub(s.GetChangeTime())
 	if age.Abs() < resolution+clockTick {
 		delay := min(resolution+clockTick-age, 5*clockTick)
 		time.Sleep(time.Until(observedAt.Add(delay)))
 	}
 }
 
-// getTimestamp prefers the change time, which only the file system sets.
-func (s State) getTimestamp() time.Time {
+// GetChangeTime falls back to the modification time. Either is by the clock of the file system.
+func (s State) GetChangeTime() time.Time {
 	return time.Unix(0, cmp.Or(s.changedUnixNs, s.ModifiedAt.UnixNano()))
 }
 
@@ -201,7 +244,7 @@ func (s State) getTimestamp() time.Time {
 // 2 s on FAT, and 1 s on Lustre, HFS+ and ext4 with small inodes. No system call reports it.
 func (s State) getTimestampResolution() time.Duration {
 	for _, resolution := range []time.Duration{2 * time.Second, time.Second} {
-		if s.getTimestamp().UnixNano()%int64(resolution) == 0 {
+		if s.GetChangeTime().UnixNano()%int64(resolution) == 0 {
 			return resolution
 		}
 	}

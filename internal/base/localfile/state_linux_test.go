@@ -3,6 +3,8 @@ package localfile
 import (
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,7 +27,7 @@ func readOldState(t *testing.T, path string) State {
 	state, err := ReadState(path)
 	require.NoError(t, err)
 	time.Sleep(time.Until(state.GetConclusiveTime()))
-	state, err = ReadState(path)
+	state, err = new(StateReader).ReadNextState(path, state)
 	require.NoError(t, err)
 	return state
 }
@@ -53,7 +55,7 @@ func TestSettledStateRevealsEveryLaterWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			path := writeSource(t)
 			state := readOldState(t, path)
-			if !state.isSettled {
+			if !state.IsSettled() {
 				t.Skip("the temporary directory is not on ext4, XFS or Btrfs")
 			}
 			var reader StateReader
@@ -72,13 +74,62 @@ func TestSettledStateRevealsEveryLaterWrite(t *testing.T) {
 	}
 }
 
-func TestMappedFileIsNotSettled(t *testing.T) {
+func TestFileWithADirtyMappingSettlesOnlyOnceAStoreWouldShow(t *testing.T) {
 	path := writeSource(t)
-	mapFile(t, path)[0]++
-	state := readOldState(t, path)
+	mapping := mapFile(t, path)
+	mapping[0]++
+	state, err := ReadState(path)
+	require.NoError(t, err)
 	require.True(t, state.MayBeMapped)
-	require.False(t, state.isSettled)
 	require.False(t, state.ReadIfUnwritten(path, make([]byte, 1)))
+	if !state.CanSettle() {
+		t.Skip("the temporary directory is not on ext4, XFS or Btrfs")
+	}
+	state = readOldState(t, path)
+	require.True(t, state.IsSettled())
+	mapping[0]++
+	require.False(t, state.ReadIfUnwritten(path, make([]byte, 1)))
+}
+
+// With slow writeback, a page stays dirty for longer than getMaxWritebackDelay.
+func TestOldFileWithADirtyMappingRevealsTheNextStore(t *testing.T) {
+	original := getMaxWritebackDelay
+	getMaxWritebackDelay = func() time.Duration { return 0 }
+	defer func() { getMaxWritebackDelay = original }()
+	path := writeSource(t)
+	mapping := mapFile(t, path)
+	mapping[0]++
+	time.Sleep(2 * clockTick)
+	state, err := ReadState(path)
+	require.NoError(t, err)
+	if !state.HasLocalClock() {
+		t.Skip("the temporary directory is not on ext4, XFS or Btrfs")
+	}
+	require.False(t, state.MayBeMapped)
+	mapping[0]++
+	next, err := ReadState(path)
+	require.NoError(t, err)
+	require.True(t, next.IsChangedSince(state))
+}
+
+func TestObservationsFailNoOpenOfAWriter(t *testing.T) {
+	path := writeSource(t)
+	var isDone atomic.Bool
+	var observer sync.WaitGroup
+	defer observer.Wait()
+	defer isDone.Store(true)
+	observer.Go(func() {
+		var reader StateReader
+		for !isDone.Load() {
+			_, _ = ReadState(path)
+			_, _ = reader.ReadNextState(path, State{})
+		}
+	})
+	for range 50_000 {
+		descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(descriptor))
+	}
 }
 
 func TestStateReaderAgreesWithReadState(t *testing.T) {
@@ -88,8 +139,11 @@ func TestStateReaderAgreesWithReadState(t *testing.T) {
 	var reader StateReader
 	// The last two paths are no regular file, and on another file system.
 	for _, path := range []string{plainPath, mappedPath, setUserIDPath, t.TempDir(), "/proc/version"} {
-		expected := readOldState(t, path)
-		actual, err := reader.ReadNextState(path, State{})
+		earlier := readOldState(t, path)
+		earlier.settlement = neverSettled
+		expected, err := new(StateReader).readAnyState(path, earlier)
+		require.NoError(t, err)
+		actual, err := reader.ReadNextState(path, earlier)
 		require.NoError(t, err)
 		actual.observedOffset = expected.observedOffset
 		require.Equal(t, expected, actual, path)
@@ -100,8 +154,11 @@ func TestStateReaderAgreesWithReadState(t *testing.T) {
 func TestFileWithACurrentTimestampIsNotSettled(t *testing.T) {
 	for range 20 {
 		startTime := time.Now()
-		state, err := ReadState(writeSource(t))
+		path := writeSource(t)
+		state, err := ReadState(path)
 		require.NoError(t, err)
-		require.False(t, state.isSettled && (time.Since(startTime) < clockTick/2))
+		state, err = new(StateReader).ReadNextState(path, state)
+		require.NoError(t, err)
+		require.False(t, state.IsSettled() && (time.Since(startTime) < clockTick/2))
 	}
 }

@@ -135,34 +135,6 @@ func isACLName(name string) bool { return (name == posixACLName) || (name == "sy
 // evictCleanPages is only advice, so it reports no error.
 func (f regularFile) evictCleanPages() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
-// probeWriters reports whether a process of this machine has file open or mapped for writing, in which case
-// Linux refuses a read lease. Only the file's owner and a privileged process may request one.
-func probeWriters(file *os.File) (hasWriter, isKnown bool) {
-	// Unlike Fd, Control is safe while the end of a context closes the file.
-	raw, err := file.SyscallConn()
-	if err == nil {
-		_ = raw.Control(func(descriptor uintptr) { hasWriter, isKnown = probeReadLease(descriptor) })
-	}
-	return hasWriter, isKnown
-}
-
-func probeReadLease(descriptor uintptr) (hasWriter, isKnown bool) {
-	_, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK)
-	if err == nil {
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK)
-		return false, true
-	}
-	if !errors.Is(err, unix.EAGAIN) {
-		return false, false
-	}
-	switch getFileSystemType(descriptor) {
-	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		// These also refuse the lease if the server has not delegated the file.
-		return false, false
-	}
-	return true, true
-}
-
 // getFileSystemType returns the magic number of statfs(2), or 0 after an error.
 func getFileSystemType(descriptor uintptr) uint32 {
 	var status unix.Statfs_t

@@ -22,7 +22,12 @@ func copyAccessRights(file *os.File, _ string, existing fs.FileInfo) error {
 
 func (regularFile) evictCleanPages() {}
 
-func probeWriters(*os.File) (hasWriter, isKnown bool) { return false, false }
+// getPageCleaner cannot inspect the pages, so only the age of a file shows that they are clean.
+func getPageCleaner(*os.File, inodeState) pageCleaner { return func(int64) bool { return true } }
+
+func readBirthUnixNs(string) int64 { return 0 }
+
+func findCacheLifetime(uint64) time.Duration { return defaultCacheLifetime }
 
 func hasDefaultACL(string) bool { return false }
 
@@ -47,3 +52,6 @@ func getChangeUnixNs(fs.FileInfo) int64 { return 0 }
 func openBeneath(root *os.Root, _ *os.File, entryPath string, flags int, permissions fs.FileMode) (*os.File, error) {
 	return root.OpenFile(entryPath, flags, permissions)
 }
+
+// FindOpenFile finds the files of other processes only on Linux.
+func FindOpenFile(string, func(string) bool) string { return "" }

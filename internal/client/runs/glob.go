@@ -127,12 +127,14 @@ func (s globSet) listFixedPrefixes() []string {
 	return prefixes
 }
 
-// mayMatchBelow reports whether the leading elements of a pattern match directoryPath, with further ones remaining.
+// mayMatchBelow reports whether the leading elements of a pattern match directoryPath, and the pattern can
+// match further names.
 func (s globSet) mayMatchBelow(directoryPath string) bool {
 	names := strings.Split(directoryPath, "/")
 	for _, elements := range s {
-		for elementCount := 1; elementCount < len(elements); elementCount++ {
-			if matchElements(elements[:elementCount], names, true) {
+		for elementCount := 1; elementCount <= len(elements); elementCount++ {
+			continuesBelow := (elementCount < len(elements)) || (elements[elementCount-1] == anyDepthElement)
+			if continuesBelow && matchElements(elements[:elementCount], names, true) {
 				return true
 			}
 		}

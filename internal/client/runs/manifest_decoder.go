@@ -234,12 +234,21 @@ func decodeOtherEntry[Entry manifestEntry](d *manifestDecoder, previousPath *str
 	return d.finishEntry(previousPath, entry.getEncodedPath(), entry.validateEntry())
 }
 
-func (d *manifestDecoder) finishEntry(previousPath *string, encodedPath string, validationErr error) error {
+// checkListedEntry takes the result of the entry's validateEntry.
+func checkListedEntry(previousPath, encodedPath string, validationErr error) error {
 	if validationErr != nil {
 		return fmt.Errorf("path %.200q: %w", encodedPath, validationErr)
 	}
-	if encodedPath <= *previousPath {
+	if encodedPath <= previousPath {
 		return newOrderError(encodedPath)
+	}
+	return nil
+}
+
+func (d *manifestDecoder) finishEntry(previousPath *string, encodedPath string, validationErr error) error {
+	err := checkListedEntry(*previousPath, encodedPath, validationErr)
+	if err != nil {
+		return err
 	}
 	*previousPath = encodedPath
 	d.startElement()

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
@@ -137,6 +136,9 @@ func (p *publication) publishDirectory(ctx context.Context, directory string) (R
 // publishScan requires a valid p.scan.
 func (p *publication) publishScan(ctx context.Context) (RunInfo, error) {
 	err := p.checkFormatSupport(ctx)
+	if err == nil {
+		err = p.scan.settleStates(ctx)
+	}
 	if err != nil {
 		return RunInfo{}, err
 	}
@@ -147,7 +149,6 @@ func (p *publication) publishScan(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	p.scan.waitUntilConclusive()
 	var run RunInfo
 	err = p.client.retryCommit(ctx, func() (err error) {
 		run, err = p.commitRunWhenUnclaimed(ctx)
@@ -231,12 +232,7 @@ func (p *publication) createRun(ctx context.Context, condition objectio.Conditio
 	if err != nil {
 		return RunInfo{}, err
 	}
-	// This is verifyRun, during whose second step the manifest is staged.
-	var verifier errgroup.Group
-	if !p.isDirectoryVerified {
-		verifier.Go(func() error { return p.verifyDirectory(ctx) })
-	}
-	return p.commitManifest(ctx, condition, verifier.Wait)
+	return p.commitVerifiedManifest(ctx, condition)
 }
 
 // storeFiles completes p.manifest, or finds conflicts.

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,8 +34,14 @@ func (p *publication) parseLocalRun(directory string) (localRun, error) {
 	if strings.TrimRight(p.prefix, "/") == "" {
 		return localRun{}, fmt.Errorf("%w: the prefix is empty", objectio.ErrInvalidArgument)
 	}
+	if directory == "" {
+		return localRun{}, fmt.Errorf("%w: the name of the directory is empty", objectio.ErrInvalidArgument)
+	}
 	exclude, err := parseGlobs(p.options.Exclude)
-	return localRun{directory: directory, exclude: exclude, followsLinks: p.options.FollowsLinks}, err
+	return localRun{
+		directory: directory, exclude: exclude, followsLinks: p.options.FollowsLinks,
+		onCacheWait: func(delay time.Duration) { p.client.logCacheWait(directory, delay) },
+	}, err
 }
 
 // scanAndValidate sets p.scan.
@@ -59,6 +67,7 @@ func (p *publication) validateScan() error {
 		if err != nil {
 			p.scan.addProblem(file.GetLocalPath(), objectio.ConvertInvalid(err))
 		}
+		p.scan.addProblem(file.GetLocalPath(), checkFileSize(file))
 	}
 	for _, directory := range manifest.Directories {
 		p.scan.addProblem(directory.GetLocalPath(), directory.validateEntry())
@@ -78,7 +87,20 @@ func (p *publication) validateScan() error {
 			objectio.ErrInvalidArgument, p.scan.directory)
 	}
 	summary := fmt.Sprintf("nothing was uploaded, because of these entries of %s", p.scan.directory)
+	if !slices.ContainsFunc(p.scan.problems, isExistingEntry) {
+		return newRunError(objectio.ErrFileChanged, summary, p.scan.problems)
+	}
 	return newRunError(objectio.ErrInvalidArgument, summary, p.scan.problems)
+}
+
+// isExistingEntry is false for an entry that was removed during the scan.
+func isExistingEntry(problem RunProblem) bool { return !errors.Is(problem.Err, fs.ErrNotExist) }
+
+func checkFileSize(file ManifestFile) error {
+	if file.Size > objectio.MaxObjectBytes {
+		return fmt.Errorf("it has %d bytes, the limit is %d", file.Size, int64(objectio.MaxObjectBytes))
+	}
+	return nil
 }
 
 // checkFormatSupport refuses a large manifest while clients or servers of v0.4.0 may read it. They would take it for
@@ -96,26 +118,32 @@ func (p *publication) checkFormatSupport(ctx context.Context) error {
 	return err
 }
 
-// verifyDirectory fails with ErrFileChanged unless the directory still holds exactly p.manifest. It
-// compares the content of each file whose state is inconclusive. That takes time, so it then scans again.
+// verifyDirectory fails with ErrFileChanged unless the directory holds exactly p.manifest at one instant of the call,
+// apart from the attributes.
 func (p *publication) verifyDirectory(ctx context.Context) error {
-	const maxScanCount = 3
-	var uncertainFiles []*ManifestFile
-	for scanIndex := range maxScanCount {
-		var err error
-		uncertainFiles, err = p.rescanDirectory(ctx, scanIndex == 0)
-		if err != nil || len(uncertainFiles) == 0 {
-			return err
-		}
-		// A read holds no stripe in memory, so it weighs less than a transfer.
-		getWeight := func(file **ManifestFile) int64 { return min((*file).Size, defaultInFlightBytes/scanConcurrency) }
-		err = forEachTransfer(ctx, uncertainFiles, getWeight, p.options.Concurrency,
-			func(ctx context.Context, file **ManifestFile) error { return p.verifyContent(ctx, *file) })
-		if err != nil {
-			return err
+	differences, err := p.scan.scanUntilStable(ctx, p.compareChangedFiles)
+	switch {
+	case len(differences) > 0:
+		first := differences[0]
+		return fmt.Errorf("%w: %w", objectio.NewFileChangedError(p.scan.getFullPath(first.Path)), first.Err)
+	case errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objectio.ErrFileChanged):
+		return fmt.Errorf("%w: %w", objectio.ErrFileChanged, err)
+	}
+	return err
+}
+
+// compareChangedFiles is a fileComparer that refuses a modified file without a read.
+func (p *publication) compareChangedFiles(ctx context.Context, changes map[string]stateChange) ([]RunProblem, error) {
+	files := selectChangedFiles(p.manifest.Files, changes)
+	for _, file := range files {
+		if changes[file.GetLocalPath()].isModified {
+			return nil, objectio.NewFileChangedError(p.getFullPath(*file))
 		}
 	}
-	return objectio.NewFileChangedError(p.getFullPath(*uncertainFiles[0]))
+	// A read holds no stripe in memory, so it weighs less than a transfer.
+	getWeight := func(file **ManifestFile) int64 { return min((*file).Size, defaultInFlightBytes/scanConcurrency) }
+	return nil, forEachTransfer(ctx, files, getWeight, p.options.Concurrency,
+		func(ctx context.Context, file **ManifestFile) error { return p.verifyContent(ctx, *file) })
 }
 
 // verifyContent reads the file once. That is its second read, and the next scan checks its state.
@@ -130,33 +158,24 @@ func (p *publication) verifyContent(ctx context.Context, file *ManifestFile) err
 	})
 }
 
-// rescanDirectory updates the states of p.scan, and returns the files of which only the change time differs.
-// With includesMapped, it also returns those that may have been written through a mapping.
-func (p *publication) rescanDirectory(ctx context.Context, includesMapped bool) ([]*ManifestFile, error) {
-	current, err := p.scan.repeatScan(ctx)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", objectio.ErrFileChanged, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	problems := append(compareShapes(current.local, current.expected, false), current.problems...)
-	if len(problems) > 0 {
-		return nil, fmt.Errorf("%w: %w", objectio.NewFileChangedError(p.scan.getFullPath(problems[0].Path)),
-			problems[0].Err)
-	}
-	var uncertainFiles []*ManifestFile
-	for index := range p.manifest.Files {
-		file := &p.manifest.Files[index]
-		// A published manifest may have escaped other paths than the scan, and so have another order.
-		scanIndex, _ := p.scan.fileIndex.findIndex(file.GetLocalPath())
-		change := current.changes[scanIndex]
-		if change.isModified {
-			return nil, objectio.NewFileChangedError(p.getFullPath(*file))
+var errStaleAttributes = errors.New("a mode or a directory's time has changed since the first scan")
+
+// commitVerifiedManifest is verifyDirectory and commitManifest. It stages the manifest during the former.
+func (p *publication) commitVerifiedManifest(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
+	if !p.isDirectoryVerified {
+		var verifier errgroup.Group
+		verifier.Go(func() error {
+			err := p.verifyDirectory(ctx)
+			if (err == nil) && p.scan.hasStaleAttributes() {
+				return errStaleAttributes
+			}
+			return err
+		})
+		run, err := p.commitManifest(ctx, condition, verifier.Wait)
+		if !errors.Is(err, errStaleAttributes) {
+			return run, err
 		}
-		if change.isInodeChanged || (includesMapped && change.mayBeMapped) {
-			uncertainFiles = append(uncertainFiles, file)
-		}
+		p.scan.updateAttributes()
 	}
-	return uncertainFiles, nil
+	return p.commitManifest(ctx, condition, func() error { return nil })
 }

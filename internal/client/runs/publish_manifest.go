@@ -1,7 +1,9 @@
 package runs
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
@@ -18,6 +20,9 @@ func (p *publication) putManifest(
 		manifest.FormatVersion = manifest.selectFormatVersion(sizeBytes)
 		sizeBytes, index, err = manifest.computeIndex()
 	}
+	if err == nil {
+		err = manifest.validateManifest()
+	}
 	if err != nil {
 		return objectio.ObjectInfo{}, err
 	}
@@ -32,4 +37,28 @@ func (p *publication) putManifest(
 	options := objectio.PutOptions{Condition: condition, Size: sizeBytes, IsImmutable: true, SystemMetadata: metadata}
 	options.BeforeCommit = func(*objectio.StagedObject) error { return beforeCommit() }
 	return p.client.objects.Put(ctx, p.bucket, key, &manifestEncoder{manifest: *manifest}, options)
+}
+
+// validateManifest applies the checks of decodeManifest to the entries, so that every reader accepts m.
+func (m Manifest) validateManifest() error {
+	err := cmp.Or(validateList(m.Files), validateList(m.Directories), validateList(m.Links))
+	if err == nil {
+		err = m.validateStructure()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: it was not committed: %w", objectio.ErrInvalidManifest, err)
+	}
+	return nil
+}
+
+func validateList[Entry manifestEntry](entries []Entry) error {
+	previousPath := ""
+	for _, entry := range entries {
+		err := checkListedEntry(previousPath, entry.getEncodedPath(), entry.validateEntry())
+		if err != nil {
+			return err
+		}
+		previousPath = entry.getEncodedPath()
+	}
+	return nil
 }

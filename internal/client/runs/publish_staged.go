@@ -94,6 +94,7 @@ func (p *publication) commitStagedFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.scan.updateAttributes()
 	p.isDirectoryVerified = true
 	err = forEachWindow(p.manifest.Files, func(window []ManifestFile) error { return p.commitMembers(ctx, window) })
 	isUncommitted := func(file ManifestFile) bool { return file.Version == 0 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
@@ -67,10 +67,8 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	local := localRun{directory: v.options.Directory, exclude: exclude, followsLinks: v.options.FollowsLinks}
-	if local.directory != "" {
-		v.scan = local.newExpectedScan(run.Manifest)
-		_, err := v.scanAndCompare(ctx, include)
+	if v.options.Directory != "" {
+		err = v.scanDirectory(ctx, run.Manifest, include, exclude)
 		if err != nil {
 			return RunInfo{}, err
 		}
@@ -83,52 +81,38 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	if (err != nil) || (v.scan == nil) || (len(v.problems) > 0) {
 		return run, err
 	}
-	return run, v.verifyLateChanges(ctx, include)
+	// The caller may delete the directory next.
+	v.problems, err = v.scan.scanUntilStable(ctx, v.compareChangedFiles)
+	return run, err
 }
 
-// scanAndCompare updates the states of v.scan, and adds the entries whose type differs from that in the run.
-func (v *verification) scanAndCompare(ctx context.Context, include globSet) ([]stateChange, error) {
-	current, err := v.scan.repeatScan(ctx)
-	if err != nil {
-		return nil, err
+// scanDirectory sets v.scan, and adds the entries whose type differs from that in the run.
+func (v *verification) scanDirectory(ctx context.Context, expected Manifest, include, exclude globSet) error {
+	local := localRun{
+		directory: v.options.Directory, include: include, exclude: exclude, followsLinks: v.options.FollowsLinks,
+		onCacheWait: func(delay time.Duration) { v.client.logCacheWait(v.options.Directory, delay) },
 	}
-	localDirectories := current.local.indexList(typeDirectory)
-	v.problems = slices.DeleteFunc(current.problems, func(problem RunProblem) bool {
-		_, isDirectory := localDirectories.findIndex(problem.Path)
-		mayHoldIncluded := isDirectory && include.mayMatchBelow(problem.Path)
-		return (len(include) > 0) && !include.coversPath(problem.Path, true) && !mayHoldIncluded
-	})
-	// The parents of the run's selected files are selected too.
-	expectedDirectories := v.scan.manifest.indexList(typeDirectory)
-	local := current.local.selectEntriesAndDirectories(include, nil, func(localPath string) bool {
-		_, isExpected := expectedDirectories.findIndex(localPath)
-		return isExpected
-	})
-	v.problems = append(v.problems, compareShapes(local, current.expected, v.scan.manifest.omitsDirectories())...)
-	return current.changes, nil
-}
-
-// verifyLateChanges scans the directory again, since the caller may delete it next, and compares
-// the files that have changed, or may have been written through a mapping.
-func (v *verification) verifyLateChanges(ctx context.Context, include globSet) error {
-	changes, err := v.scanAndCompare(ctx, include)
+	v.scan = local.newExpectedScan(expected)
+	current, err := v.scan.repeatScan(ctx)
 	if err != nil {
 		return err
 	}
-	var changedFiles []*ManifestFile
-	for index, change := range changes {
-		if change != (stateChange{}) {
-			changedFiles = append(changedFiles, &v.scan.manifest.Files[index])
-		}
-	}
-	concurrency := v.options.Concurrency
-	return forEachSelectedFile(ctx, changedFiles, concurrency, func(ctx context.Context, file *ManifestFile) error {
+	v.problems = current.differences
+	return v.scan.settleStates(ctx)
+}
+
+// compareChangedFiles is a fileComparer. It requires that v.problems is empty.
+func (v *verification) compareChangedFiles(ctx context.Context, changes map[string]stateChange) ([]RunProblem, error) {
+	compareFile := func(ctx context.Context, file *ManifestFile) error {
 		err := v.recordLocalDifference(ctx, *file)
 		if err != nil {
 			return err
 		}
 		return objectio.ConvertError(ctx, ctx.Err(), objectio.ErrUnavailable)
-	})
+	}
+	files := selectChangedFiles(v.scan.manifest.Files, changes)
+	err := forEachSelectedFile(ctx, files, v.options.Concurrency, compareFile)
+	return v.problems, err
 }
 
 func (v *verification) verifyFile(

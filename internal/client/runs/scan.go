@@ -38,9 +38,13 @@ var (
 
 // localRun is a directory, with the rules that select its entries.
 type localRun struct {
-	directory    string
-	exclude      globSet
-	followsLinks bool
+	// directory is not empty.
+	directory string
+	// An empty include covers everything.
+	include, exclude globSet
+	followsLinks     bool
+	// onCacheWait, if set, receives the duration for which scanUntilStable is about to wait for caches to expire.
+	onCacheWait func(time.Duration)
 	// getEarlierState, if set, returns the zero State or one that a file has had. That may save system calls.
 	getEarlierState func(path string) localfile.State
 }
@@ -53,12 +57,31 @@ func (r localRun) getFullPath(localPath string) string {
 	return r.directory + string(filepath.Separator) + filepath.FromSlash(localPath)
 }
 
+// getDirectoryPath ends with a separator, which keeps a FIFO that has taken the name from being opened.
+func (r localRun) getDirectoryPath(localPath string) string {
+	return r.getFullPath(joinKey(localPath, ""))
+}
+
+// isSelected reports whether the entry at prefix+name belongs to the run, or is a directory that may hold such entries.
+// It requires that the entry's parent is selected.
+func (r localRun) isSelected(prefix, name string, isDirectory bool) bool {
+	if len(r.include)+len(r.exclude) == 0 {
+		return true
+	}
+	localPath := prefix + name
+	if r.exclude.matchesPath(localPath, isDirectory) {
+		return false
+	}
+	return (len(r.include) == 0) || r.include.coversPath(localPath, isDirectory) ||
+		(isDirectory && r.include.mayMatchBelow(localPath))
+}
+
 func (r localRun) hasEntry(localPath string) bool {
 	_, err := os.Lstat(r.getFullPath(localPath))
 	return err == nil
 }
 
-// directoryScan describes a localRun at one time.
+// directoryScan describes a localRun. Only scanUntilStable shows that it held all of that at one instant.
 type directoryScan struct {
 	localRun
 	// manifest lacks versions, checksums and digests, until a publication completes its entries in place.
@@ -67,6 +90,11 @@ type directoryScan struct {
 	fileIndex pathIndex
 	// states corresponds to manifest.Files.
 	states []localfile.State
+	// directories and stateReader are those of the latest directoryWalk.
+	directories map[string]directoryRecord
+	stateReader *localfile.StateReader
+	// omitsDirectories is set if manifest is of a release that recorded none.
+	omitsDirectories bool
 	// problemList holds the entries that cannot be read or represented.
 	problemList
 }
@@ -87,6 +115,7 @@ func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
 		return nil, w.convertScanError(ctx, err)
 	}
 	slices.Sort(paths)
+	paths = slices.Compact(paths)
 	s := &directoryScan{localRun: r, manifest: w.manifest, states: make([]localfile.State, len(paths))}
 	s.fileIndex = newPathIndex(len(paths), func(index int) (string, bool) {
 		return paths[index], isEscaped[paths[index]]
@@ -100,7 +129,7 @@ func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
 		if r.getEarlierState != nil {
 			earlier = r.getEarlierState(paths[index])
 		}
-		s.states[index] = w.readState(earlier, unescapeText(s.fileIndex.getPath(index)))
+		s.states[index] = w.readState(earlier, s.getLocalPath(index))
 		s.resetFile(index)
 	})
 	err = w.convertScanError(ctx, err)
@@ -108,6 +137,7 @@ func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
 		return nil, err
 	}
 	s.problems = w.problems
+	s.directories, s.stateReader = w.directories, w.stateReader
 	s.manifest.FormatVersion = s.manifest.selectFormatVersion(0)
 	return s, nil
 }
@@ -125,6 +155,39 @@ func (s *directoryScan) resetFile(index int) {
 	file.Path, file.IsEscaped = s.fileIndex.getPath(index)
 	file.recordAttributes(state.Mode, state.ModifiedAt)
 	s.manifest.Files[index] = file
+}
+
+// visitAttributes yields the attributes of each entry of s.manifest that differ from its state, with their new value.
+func (s *directoryScan) visitAttributes(yield func(recorded *EntryAttributes, current EntryAttributes) bool) {
+	visit := func(recorded *EntryAttributes, state localfile.State) (continues bool) {
+		current := *recorded
+		current.recordAttributes(state.Mode, state.ModifiedAt)
+		return (current == *recorded) || yield(recorded, current)
+	}
+	for index := range s.states {
+		if !visit(&s.manifest.Files[index].EntryAttributes, s.states[index]) {
+			return
+		}
+	}
+	for index, directory := range s.manifest.Directories {
+		if !visit(&s.manifest.Directories[index].EntryAttributes, s.directories[directory.GetLocalPath()].state) {
+			return
+		}
+	}
+}
+
+func (s *directoryScan) hasStaleAttributes() bool {
+	for range s.visitAttributes {
+		return true
+	}
+	return false
+}
+
+// updateAttributes gives the entries of s.manifest the modes and times of the latest scan.
+func (s *directoryScan) updateAttributes() {
+	for recorded, current := range s.visitAttributes {
+		*recorded = current
+	}
 }
 
 // formattedModes holds EntryAttributes.Mode by its value, so that entries share the strings.
@@ -168,15 +231,6 @@ func (s *directoryScan) getState(localPath string) localfile.State {
 		return localfile.State{}
 	}
 	return s.states[index]
-}
-
-// waitUntilConclusive returns once a write to any scanned file would change its timestamps.
-func (s *directoryScan) waitUntilConclusive() {
-	for _, state := range s.states {
-		if !state.IsSettled() {
-			time.Sleep(time.Until(state.GetConclusiveTime()))
-		}
-	}
 }
 
 // useFile calls use with a scanned file, whose reader fails with ErrFileChanged if it was written since the scan.

@@ -8,23 +8,33 @@ import (
 
 // stateChange relates two states of a file.
 type stateChange struct {
-	isModified, isInodeChanged, mayBeMapped bool
+	isModified, isInodeChanged bool
+	// mayBeHidden is set if the states are equal, but do not prove that the content is.
+	mayBeHidden bool
 }
 
-// rescan is what a directoryScan has found when it was repeated. It holds no entry of a file that is still there.
+func compareStates(earlier, later localfile.State) stateChange {
+	// Without a change time, only the mode itself shows a chmod.
+	isInodeChanged := later.IsInodeChangedSince(earlier) || (later.Mode != earlier.Mode)
+	if later.IsModifiedSince(earlier) || isInodeChanged {
+		return stateChange{isModified: later.IsModifiedSince(earlier), isInodeChanged: isInodeChanged}
+	}
+	return stateChange{mayBeHidden: earlier.MayBeMapped || later.MayBeMapped || later.IsRenumberedSince(earlier)}
+}
+
+// rescan is what a directoryScan has found when it was repeated.
 type rescan struct {
-	// local has the directories, the links and the new files. expected has the earlier ones, and the vanished files.
-	local, expected Manifest
+	// differences holds the entries that cannot be read, and those whose type differs from that in the manifest.
+	differences []RunProblem
 	// changes corresponds to the files of the scan.
-	changes  []stateChange
-	problems []RunProblem
+	changes []stateChange
 }
 
 // newExpectedScan returns a scan of exactly the entries of expected, without states. Its files must not be modified.
 func (r localRun) newExpectedScan(expected Manifest) *directoryScan {
 	return &directoryScan{
 		localRun: r, manifest: expected, fileIndex: expected.indexList(typeFile),
-		states: make([]localfile.State, len(expected.Files)),
+		states: make([]localfile.State, len(expected.Files)), omitsDirectories: expected.omitsDirectories(),
 	}
 }
 
@@ -47,27 +57,40 @@ func (s *directoryScan) repeatScan(ctx context.Context) (rescan, error) {
 	if err != nil {
 		return rescan{}, w.convertScanError(ctx, err)
 	}
-	result := rescan{local: w.manifest, expected: s.manifest, changes: make([]stateChange, len(s.states))}
+	changes := make([]stateChange, len(s.states))
 	err = forEachIndex(ctx, len(s.states), func(index int) {
 		earlier := s.states[index]
 		var current localfile.State
 		if isPresent[index] {
-			current = w.readState(earlier, unescapeText(s.fileIndex.getPath(index)))
+			current = w.readState(earlier, s.getLocalPath(index))
 		}
 		s.states[index] = current
-		result.changes[index] = stateChange{
-			isModified: current.IsModifiedSince(earlier), isInodeChanged: current.IsInodeChangedSince(earlier),
-			mayBeMapped: earlier.MayBeMapped || current.MayBeMapped,
-		}
+		changes[index] = compareStates(earlier, current)
 	})
-	result.problems = w.problems
-	result.expected.Files = nil
+	s.directories, s.stateReader = w.directories, w.stateReader
+	differences := append(s.compareEntries(w.manifest, isPresent), w.problems...)
+	return rescan{differences: differences, changes: changes}, w.convertScanError(ctx, err)
+}
+
+// compareEntries compares s.manifest with local, which has only the new files. isPresent corresponds to s.states.
+func (s *directoryScan) compareEntries(local Manifest, isPresent []bool) []RunProblem {
+	expected := Manifest{Directories: s.manifest.Directories, Links: s.manifest.Links}
 	for index := range isPresent {
 		if !isPresent[index] {
 			var file ManifestFile
 			file.Path, file.IsEscaped = s.fileIndex.getPath(index)
-			result.expected.Files = append(result.expected.Files, file)
+			expected.Files = append(expected.Files, file)
 		}
 	}
-	return result, w.convertScanError(ctx, err)
+	// The parents of the run's selected files are selected too.
+	expectedDirectories := expected.indexList(typeDirectory)
+	local = local.selectEntriesAndDirectories(s.include, nil, func(localPath string) bool {
+		_, isExpected := expectedDirectories.findIndex(localPath)
+		return isExpected
+	})
+	return compareShapes(local, expected, s.omitsDirectories)
+}
+
+func (s *directoryScan) getLocalPath(fileIndex int) string {
+	return unescapeText(s.fileIndex.getPath(fileIndex))
 }

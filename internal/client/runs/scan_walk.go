@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"unicode/utf8"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
@@ -28,7 +29,7 @@ type directoryWalk struct {
 	localRun
 	// readers bounds the directories that are read concurrently.
 	readers     errgroup.Group
-	stateReader localfile.StateReader
+	stateReader *localfile.StateReader
 	// mutex guards the following fields during walkRun.
 	mutex sync.Mutex
 	// visitFile receives the local path of each file, in no particular order.
@@ -36,12 +37,24 @@ type directoryWalk struct {
 	fileCount int
 	// manifest receives the directories and the links.
 	manifest Manifest
+	// directories has each directory that could be read by its local path, which is "" for the run's own.
+	directories map[string]directoryRecord
 	// problemList holds the entries that cannot be read or represented.
 	problemList
 }
 
-// walkRun sorts w.manifest at its end.
+// directoryRecord is an observation of one directory.
+type directoryRecord struct {
+	// digest is that of listDirectory.
+	digest uint64
+	// state was read after the listing.
+	state localfile.State
+}
+
+// walkRun sorts w.manifest at its end. A listing omits or repeats the entries that change during it, so visitFile may
+// receive a path twice, and only scanUntilStable proves the result complete.
 func (w *directoryWalk) walkRun(ctx context.Context) error {
+	w.directories, w.stateReader = map[string]directoryRecord{}, &localfile.StateReader{}
 	subdirectories, _, err := w.readDirectory("")
 	if err == nil {
 		w.readers.SetLimit(scanConcurrency - 1)
@@ -49,7 +62,14 @@ func (w *directoryWalk) walkRun(ctx context.Context) error {
 		err = cmp.Or(err, w.readers.Wait())
 	}
 	w.manifest.sortEntries()
+	w.manifest.Files = removeRepeatedEntries(w.manifest.Files)
+	w.manifest.Directories = removeRepeatedEntries(w.manifest.Directories)
+	w.manifest.Links = removeRepeatedEntries(w.manifest.Links)
 	return err
+}
+
+func removeRepeatedEntries[Entry manifestEntry](sorted []Entry) []Entry {
+	return slices.CompactFunc(sorted, func(a, b Entry) bool { return a.getEncodedPath() == b.getEncodedPath() })
 }
 
 // convertScanError also fails if a problem is the lack of a file descriptor.
@@ -73,51 +93,75 @@ func (w *directoryWalk) checkLimits() error {
 	return nil
 }
 
-// subdirectory is an entry that readDirectory leaves to its caller, so that a reader has one directory open.
-type subdirectory struct {
-	localPath string
-	entry     fs.DirEntry
-}
-
-// readDirectory adds the entries of one directory, apart from its subdirectories.
-func (w *directoryWalk) readDirectory(directoryPath string) (subdirectories []subdirectory, isEmpty bool, _ error) {
-	// The trailing separator keeps a FIFO that has taken the name from being opened.
-	prefix := joinKey(directoryPath, "")
-	directory, err := os.Open(w.getFullPath(prefix))
+// listDirectory passes the selected entries of one directory to visitPage, until that fails. digest covers their
+// names, types and link targets, in any order. isEmpty also considers the entries that are not selected.
+func (r localRun) listDirectory(
+	directoryPath string, visitPage func([]fs.DirEntry) error,
+) (digest uint64, isEmpty bool, _ error) {
+	directory, err := os.Open(r.getDirectoryPath(directoryPath))
 	if err != nil {
-		return nil, true, err
+		return 0, true, err
 	}
 	defer directory.Close()
-	for isEmpty = true; ; {
-		entries, err := directory.ReadDir(directoryPageSize)
+	prefix := joinKey(directoryPath, "")
+	for isEmpty = true; err == nil; {
+		var entries []fs.DirEntry
+		entries, err = directory.ReadDir(directoryPageSize)
 		isEmpty = isEmpty && (len(entries) == 0)
+		entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+			return !r.isSelected(prefix, entry.Name(), entry.IsDir())
+		})
+		for _, entry := range entries {
+			text := entry.Name()
+			if entry.Type() == fs.ModeSymlink {
+				target, _ := os.Readlink(r.getFullPath(prefix + text)) // The target is empty after an error.
+				text += "/" + target
+			}
+			digest += xxh3.HashStringSeed(text, uint64(entry.Type()))
+		}
+		err = cmp.Or(visitPage(entries), err)
+	}
+	if errors.Is(err, io.EOF) {
+		return digest, isEmpty, nil
+	}
+	return 0, isEmpty, err
+}
+
+// readDirectory adds the entries of one directory. It leaves the local paths of the subdirectories to its caller,
+// so that a reader has one directory open.
+func (w *directoryWalk) readDirectory(directoryPath string) (subdirectories []string, isEmpty bool, err error) {
+	prefix := joinKey(directoryPath, "")
+	var record directoryRecord
+	record.digest, isEmpty, err = w.listDirectory(directoryPath, func(entries []fs.DirEntry) error {
 		slices.SortFunc(entries, func(a, b fs.DirEntry) int { return cmp.Compare(a.Name(), b.Name()) })
 		w.mutex.Lock()
+		defer w.mutex.Unlock()
 		for _, entry := range entries {
 			localPath := prefix + entry.Name()
 			switch {
-			case w.exclude.matchesPath(localPath, entry.IsDir()):
 			case localfile.IsReservedPath(localPath):
 				w.addProblem(localPath, errReservedPath)
 			case entry.IsDir():
-				subdirectories = append(subdirectories, subdirectory{localPath, entry})
+				subdirectories = append(subdirectories, localPath)
 			default:
 				w.addProblem(localPath, w.addLeaf(localPath, entry.Type()))
 			}
 		}
-		err = cmp.Or(w.checkLimits(), err)
-		w.mutex.Unlock()
-		if errors.Is(err, io.EOF) {
-			return subdirectories, isEmpty, nil
-		}
-		if err != nil {
-			return subdirectories, isEmpty, err
-		}
+		return w.checkLimits()
+	})
+	if err == nil {
+		record.state, err = w.stateReader.ReadDirectoryState(w.getDirectoryPath(directoryPath))
 	}
+	if err == nil {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.directories[directoryPath] = record
+	}
+	return subdirectories, isEmpty, err
 }
 
 // addDirectories passes each directory to a new reader, or reads it itself if there are enough.
-func (w *directoryWalk) addDirectories(ctx context.Context, directories []subdirectory) error {
+func (w *directoryWalk) addDirectories(ctx context.Context, directories []string) error {
 	for _, next := range directories {
 		if w.readers.TryGo(func() error { return w.addTree(ctx, next) }) {
 			continue
@@ -130,21 +174,18 @@ func (w *directoryWalk) addDirectories(ctx context.Context, directories []subdir
 	return ctx.Err()
 }
 
-func (w *directoryWalk) addTree(ctx context.Context, root subdirectory) error {
-	subdirectories, isEmpty, readErr := w.readDirectory(root.localPath)
+func (w *directoryWalk) addTree(ctx context.Context, localPath string) error {
+	subdirectories, isEmpty, readErr := w.readDirectory(localPath)
 	// This directory belongs to the file system, and only root can read it.
-	if (root.localPath == localfile.RecoveryDirectoryName) && isEmpty {
+	if (localPath == localfile.RecoveryDirectoryName) && isEmpty {
 		return nil
 	}
 	var directory ManifestDirectory
-	directory.Path, directory.IsEscaped = encodePath(root.localPath, w.hasEntry)
-	info, infoErr := root.entry.Info()
-	if infoErr == nil {
-		directory.recordAttributes(info.Mode(), info.ModTime())
-	}
+	directory.Path, directory.IsEscaped = encodePath(localPath, w.hasEntry)
 	w.mutex.Lock()
-	w.addProblem(root.localPath, readErr)
-	w.addProblem(root.localPath, infoErr)
+	w.addProblem(localPath, readErr)
+	state := w.directories[localPath].state
+	directory.recordAttributes(state.Mode, state.ModifiedAt)
 	w.manifest.Directories = append(w.manifest.Directories, directory)
 	err := cmp.Or(w.checkLimits(), ctx.Err())
 	w.mutex.Unlock()

@@ -26,6 +26,8 @@ type trackedFile struct {
 	isSettled bool
 	// hasGrown is set if the observation before state had a lower size.
 	hasGrown bool
+	// isRenumbered is set if the path may have named another file since the read that produced entry.
+	isRenumbered bool
 	// isUploaded is set once this process has uploaded any content of the path.
 	isUploaded bool
 	// entry is nil unless the content is known.
@@ -79,6 +81,11 @@ func (t *tracker) observeScan(scan *directoryScan) (hasChanges bool) {
 		}
 		t.files[index] = file
 		if isSameState(file.state, state) {
+			if state.MayBeMapped != file.state.MayBeMapped {
+				// A period has ended in which a mapping may have hidden a write.
+				file.entry = nil
+			}
+			file.isRenumbered = (file.entry != nil) && (file.isRenumbered || state.IsRenumberedSince(file.state))
 			file.isSettled = true
 			file.state = state
 			continue
@@ -102,17 +109,17 @@ func (t *tracker) getState(path string) localfile.State {
 	return file.state
 }
 
-// isSameState is false for an unreadable file, and when a period ends in which a mapping may have hidden a write.
+// isSameState is false for an unreadable file.
 func isSameState(earlier, later localfile.State) bool {
-	return !earlier.IsZero() && !later.IsZero() && !later.IsChangedSince(earlier) &&
-		(later.MayBeMapped == earlier.MayBeMapped)
+	return !earlier.IsZero() && !later.IsZero() && !later.IsChangedSince(earlier)
 }
 
-// forgetEntries ends the entry of each file whose state satisfies isInconclusive.
-func (t *tracker) forgetEntries(isInconclusive func(localfile.State) bool) {
+// forgetEntries ends the entry of each file that satisfies isInconclusive.
+func (t *tracker) forgetEntries(isInconclusive func(*trackedFile) bool) {
 	for _, file := range t.files {
-		if isInconclusive(file.state) {
+		if isInconclusive(file) {
 			file.entry = nil
+			file.isRenumbered = false
 		}
 	}
 }

@@ -1,14 +1,14 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
-	"sync"
+	"syscall"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
@@ -37,16 +37,15 @@ const (
 var errNoChangeTime = errors.New("the file system has no reliable change time, so every file is read again after the " +
 	"marker; if no writer restores modification times, --trust-mtime (TrustsModificationTimes) avoids that")
 
-// errMarkerRemoved is final, because the directory may now hold the beginning of another run.
-var errMarkerRemoved = fmt.Errorf("%w: the marker was removed before the commit; "+
-	"publish the complete directory to the same prefix, which continues the upload", objectio.ErrFileChanged)
-
 // follower is the state of a Publish with PublishOptions.Until.
 type follower struct {
 	*publication
-	marker markerSearch
-	// hasSeenMarker is set once a try has found the marker.
-	hasSeenMarker bool
+	local  localRun
+	marker *markerMonitor
+	// quietPeriod is the time without a change that must precede the final scan; see until_final_scan.go.
+	quietPeriod time.Duration
+	// changedAt is the time of the latest scan that differed from its predecessor.
+	changedAt time.Time
 	// storedPaths holds the paths whose keys existed at the start. They cannot be replaced, so they are not staged.
 	storedPaths map[string]bool
 	// nextWarningAt limits the calls of PublishOptions.OnWarning.
@@ -59,11 +58,16 @@ type follower struct {
 
 // publishUntil stages the directory until its marker exists, and then publishes it. It outlasts outages and changes.
 func (p *publication) publishUntil(ctx context.Context, directory string) (RunInfo, error) {
-	f := &follower{publication: p}
-	err := f.parseArguments(directory)
+	local, err := p.parseLocalRun(directory)
 	if err != nil {
 		return RunInfo{}, err
 	}
+	marker, err := startMarkerMonitor(ctx, local, p.options.Until)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	defer marker.stopMonitor()
+	f := &follower{publication: p, local: local, marker: marker}
 	run, err := f.repeatTries(ctx)
 	if (err != nil) && (len(f.unansweredCommits) > 0) {
 		return RunInfo{}, f.explainUnansweredCommit(ctx, err)
@@ -88,7 +92,8 @@ func (f *follower) repeatTries(ctx context.Context) (run RunInfo, err error) {
 			retryIndex = 0
 		}
 		if (f.stager != nil) && errors.Is(err, objectio.ErrFileChanged) {
-			f.stager.forgetEntries(func(state localfile.State) bool { return state.MayBeMapped })
+			f.stager.forgetEntries(func(file *trackedFile) bool { return file.state.MayBeMapped })
+			f.quietPeriod = max(f.quietPeriod, lateChangeQuietPeriod)
 		}
 		err = async.Sleep(ctx, async.ComputeBackoff(retryIndex, markerPollInterval, maxRetryDelay))
 		if err != nil {
@@ -134,27 +139,18 @@ func (f *follower) explainUnansweredCommit(ctx context.Context, lastErr error) e
 	return &failure
 }
 
-func (f *follower) parseArguments(directory string) (err error) {
-	f.marker.run, err = f.parseLocalRun(directory)
-	if err != nil {
-		return err
-	}
-	f.marker.globs, err = parseGlobs([]string{f.options.Until})
-	if err != nil {
-		return err
-	}
-	_, err = os.ReadDir(directory)
-	return err
-}
-
 // isRetriedByFollower reports whether an outage, an expiry of staged data or a change of the directory explains err.
 func isRetriedByFollower(err error) bool {
-	if errors.Is(err, errMarkerRemoved) {
+	if errors.Is(err, errMarkerRemoved) || errors.Is(err, errDirectoryReplaced) {
 		return false
 	}
 	runError, isRunError := errors.AsType[*RunError](err)
 	if isRunError {
 		return !slices.ContainsFunc(runError.Problems, isLastingProblem)
+	}
+	pathError, isPathError := errors.AsType[*fs.PathError](err)
+	if isPathError && isSourceOutage(pathError) {
+		return true
 	}
 	return slices.ContainsFunc([]error{
 		objectio.ErrFileChanged, objectio.ErrUnavailable, objectio.ErrOutcomeUnknown, objectio.ErrWriteIDExpired,
@@ -162,8 +158,15 @@ func isRetriedByFollower(err error) bool {
 	}, func(sentinel error) bool { return errors.Is(err, sentinel) })
 }
 
-// isLastingProblem is false for an entry that was removed during the scan.
-func isLastingProblem(problem RunProblem) bool { return !errors.Is(problem.Err, fs.ErrNotExist) }
+func isLastingProblem(problem RunProblem) bool { return !isSourceOutage(problem.Err) }
+
+// isSourceOutage reports whether err is the failure of a system call that the removal of an entry or an unavailable
+// file system may explain. Their error numbers depend on the file system, so it lists the others.
+func isSourceOutage(err error) bool {
+	number, isSystemError := errors.AsType[syscall.Errno](err)
+	isLasting := errors.Is(err, fs.ErrPermission) || (number == syscall.ENAMETOOLONG) || (number == syscall.ELOOP)
+	return isSystemError && !isLasting
+}
 
 func (f *follower) reportWarning(err error) {
 	if time.Now().Before(f.nextWarningAt) {
@@ -178,59 +181,30 @@ func (f *follower) reportWarning(err error) {
 
 // followAndPublish is one try. Each begins with what the earlier ones have staged.
 func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
-	hasMarker := f.marker.findMarker(ctx, "", true)
-	if f.hasSeenMarker && !hasMarker {
-		return RunInfo{}, f.explainMissingMarker(ctx)
-	}
-	f.hasSeenMarker = hasMarker
-	var err error
-	if !hasMarker {
+	err := f.marker.checkDirectory()
+	hasSeenMarker := f.marker.hasSeenMarker()
+	if (err == nil) && !hasSeenMarker {
 		err = f.checkPrefix(ctx)
 	}
 	if err == nil {
 		err = f.openRunUpload(ctx)
 	}
-	if (err == nil) && !hasMarker {
+	if (err == nil) && !hasSeenMarker {
 		err = f.stageUntilMarker(ctx)
 	}
+	if err == nil {
+		err = f.scanFinalDirectory(ctx)
+	}
+	if err == nil {
+		err = f.validateScan()
+	}
 	if err != nil {
 		return RunInfo{}, err
 	}
-	f.hasSeenMarker = true
-	if !f.options.TrustsModificationTimes {
-		f.stager.forgetEntries(func(state localfile.State) bool { return !state.HasChangeTime() })
-	}
-	// The earlier scans need not stay in memory beside the final one.
-	f.stager.scan = nil
-	f.scan = nil
-	f.manifest = Manifest{}
-	f.isStored = false
-	f.scan, err = f.marker.run.scanDirectory(ctx)
-	if err != nil {
-		return RunInfo{}, err
-	}
-	// An upload may have lasted long after the marker. verifyDirectory confirms f.scan after this search.
-	if !f.marker.findMarker(ctx, "", true) {
-		return RunInfo{}, f.explainMissingMarker(ctx)
-	}
-	f.stager.setScan(f.scan)
-	err = f.validateScan()
-	if err != nil {
-		return RunInfo{}, err
-	}
+	f.stager.forgetEntries(func(file *trackedFile) bool {
+		return file.isRenumbered || (!f.options.TrustsModificationTimes && !file.state.HasChangeTime())
+	})
 	return f.publishScan(ctx)
-}
-
-// explainMissingMarker returns errMarkerRemoved, or an error that is retried if the directory is unavailable.
-func (f *follower) explainMissingMarker(ctx context.Context) error {
-	if ctx.Err() != nil {
-		return objectio.ConvertLocalError(ctx, ctx.Err())
-	}
-	_, err := os.ReadDir(f.marker.run.directory)
-	if err != nil {
-		return fmt.Errorf("%w: %w", objectio.ErrFileChanged, err)
-	}
-	return errMarkerRemoved
 }
 
 // openRunUpload sets f.stager, and finds the members of an earlier process.
@@ -241,7 +215,7 @@ func (f *follower) openRunUpload(ctx context.Context) error {
 			return err
 		}
 		f.startStager(ctx, upload)
-		f.marker.run.getEarlierState = f.stager.getState
+		f.local.getEarlierState = f.stager.getState
 	}
 	return f.stager.upload.LoadAllMembers(ctx)
 }
@@ -263,21 +237,30 @@ func (f *follower) checkPrefix(ctx context.Context) error {
 	return f.checkNoRemovedRun(ctx)
 }
 
-// stageUntilMarker returns nil once the marker has been seen. A scan that began earlier may lack the last changes.
+// setScan is stager.setScan.
+func (f *follower) setScan(scan *directoryScan) (hasChanges bool) {
+	hasChanges = f.stager.setScan(scan)
+	if hasChanges {
+		f.changedAt = time.Now()
+	}
+	return hasChanges
+}
+
+// stageUntilMarker returns nil once the marker has been seen, or can no longer appear.
+// A scan that began earlier may lack the last changes.
 func (f *follower) stageUntilMarker(ctx context.Context) error {
 	// The marker interrupts a scan and a pause, but no upload.
-	waitContext, endWait := context.WithCancel(ctx)
-	var pollers sync.WaitGroup
-	defer pollers.Wait()
-	defer endWait()
-	pollers.Go(func() { f.marker.pollMarker(waitContext, false, endWait) })
-	pollers.Go(func() { f.marker.pollMarker(waitContext, true, endWait) })
+	waitContext := f.marker.waitContext
 	for interval := minScanInterval; waitContext.Err() == nil; {
 		// The previous scan need not stay in memory beside the next one.
 		f.stager.scan = nil
 		startTime := time.Now()
-		scan, err := f.marker.run.scanDirectory(waitContext)
+		scan, err := f.local.scanDirectory(waitContext)
 		scanDuration := time.Since(startTime)
+		if err == nil {
+			// The scan of another directory would discard the staged files.
+			err = f.marker.checkDirectory()
+		}
 		interval = min(2*interval, max(maxScanInterval, idleFactor*scanDuration))
 		switch {
 		case waitContext.Err() != nil:
@@ -286,7 +269,7 @@ func (f *follower) stageUntilMarker(ctx context.Context) error {
 		case err != nil:
 			f.reportWarning(err)
 		default:
-			if f.stager.setScan(scan) {
+			if f.setScan(scan) {
 				interval = max(minScanInterval, 2*scanDuration)
 			}
 			err = f.stageScan(ctx, scan)
@@ -308,7 +291,7 @@ func (f *follower) stageScan(ctx context.Context, scan *directoryScan) error {
 	}
 	f.reportPass(scan)
 	// A share that is unmounted or failing looks like a directory whose files were deleted.
-	if (len(scan.manifest.Files) == 0) || slices.ContainsFunc(scan.problems, isLastingProblem) {
+	if (len(scan.manifest.Files) == 0) || slices.ContainsFunc(scan.problems, isExistingEntry) {
 		return nil
 	}
 	prefix := joinKey(f.prefix, "")
@@ -344,7 +327,7 @@ func (f *follower) selectFiles(files []ManifestFile) (dueFiles, growingFiles, sm
 		}
 		tracked := s.findFile(file.Path)
 		isQuiet := tracked.isSettled && now.After(tracked.conclusiveAt)
-		err := protocol.ValidateKey(s.getKey(file))
+		err := cmp.Or(protocol.ValidateKey(s.getKey(file)), checkFileSize(file))
 		switch {
 		case err != nil:
 			s.scan.addProblem(file.GetLocalPath(), err)
@@ -382,7 +365,7 @@ func (f *follower) selectFullPools(smallFiles []ManifestFile) (selected []Manife
 // reportPass reports the staged files, and whatever will fail or delay the commit.
 func (f *follower) reportPass(scan *directoryScan) {
 	s := f.stager
-	problems := slices.DeleteFunc(slices.Clone(scan.problems), func(p RunProblem) bool { return !isLastingProblem(p) })
+	problems := slices.DeleteFunc(slices.Clone(scan.problems), func(p RunProblem) bool { return !isExistingEntry(p) })
 	hasNoChangeTime := func(state localfile.State) bool { return !state.IsZero() && !state.HasChangeTime() }
 	switch {
 	case len(problems) > 0:

@@ -4,6 +4,7 @@ import "testing"
 
 func TestEachRuleOfManifestsHasAFailingTest(t *testing.T) {
 	const fingerprintPath, runsPackage = runsDirectory + "publish_fingerprint.go", "./internal/client/runs"
+	const stablePath, modelTest = runsDirectory + "scan_stable.go", "TestManifestEqualsTheDirectoryAtOneInstant"
 	requireFailingTests(t, map[string]testedRule{
 		"fingerprint-has-states": {
 			substitution{fingerprintPath, "state.AppendFingerprint(record)", "record"},
@@ -24,6 +25,12 @@ func TestEachRuleOfManifestsHasAFailingTest(t *testing.T) {
 		"commit-follows-second-scan": {
 			substitution{runsDirectory + "publish_manifest.go", "{ return beforeCommit() }", "{ return nil }"},
 			"./client", "TestPublishRefusesADirectoryThatChanges",
+		},
+		"directory-is-unchanged": {
+			substitution{stablePath, "!record.state.IsChangedSince(earlier) ||", "true ||"}, runsPackage, modelTest,
+		},
+		"caches-expire": {
+			substitution{stablePath, "if lifetime == 0 {", "if true {"}, runsPackage, modelTest,
 		},
 		"large-format-needs-layout": {
 			substitution{runsDirectory + "publish_check.go", "< largeFormatVersion {", "> 0 {"},

@@ -47,7 +47,7 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			"./client", "TestPublishUntilDetectsChangesThatKeepSizeAndTime",
 		},
 		"inode-number": {
-			substitution{statePath, " || (s.number != earlier.number)", ""},
+			substitution{untilPath, "file.isRenumbered || ", ""},
 			"./client", "TestPublishUntilDistinguishesContentsWithOneTimestamp",
 		},
 		"stat-after-read": {
@@ -61,11 +61,12 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			"./client", "TestPublishUntilDistinguishesContentsWithOneTimestamp",
 		},
 		"read-again-without-change-time": {
-			substitution{untilPath, "bool { return !state.HasChangeTime() }", "bool { return false }"},
+			substitution{untilPath, "&& !file.state.HasChangeTime()", "&& false"},
 			"./client", "TestPublishUntilReadsAgainWithoutAChangeTime",
 		},
-		"end-of-mapping": {
-			substitution{runsDirectory + "tracker.go", "(later.MayBeMapped == earlier.MayBeMapped)", "true"},
+		"writeback-precedes-read": {
+			substitution{"internal/base/localfile/dirty_pages_linux.go", "dirtyBytes := countDirtyBytes(descriptor)",
+				"dirtyBytes := int64(0)"},
 			"./client", "TestPublishUntilDetectsWritesThroughAMapping",
 		},
 		"scan-before-commit": {
@@ -73,7 +74,7 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			"./client", "TestPublishUntilOutlastsChangesAfterTheMarker",
 		},
 		"marker-in-final-scan": {
-			substitution{untilPath, `if !f.marker.findMarker(ctx, "", true) {`, "if false {"},
+			substitution{runsDirectory + "marker.go", "err = errMarkerRemoved", `info, err = os.Stat(".")`},
 			"./client", "TestPublishUntilFailsIfItsMarkerIsRemoved",
 		},
 		"unanswered-commit": {
