@@ -1344,6 +1344,7 @@ func (c *Client) PublishInPlace(
 //
 // The manifests come last, so no run appears published while it lacks files. A run with a file that is no longer
 // retained gets its other files but no manifest, and the error is an ErrNotFound with a *RunError.
+// So it is if it restores an immutable object that no retained manifest lists, which may be a part of a run.
 // If files are retained but unreadable, and none is missing, it is an ErrUnreadable instead.
 // It changes no current run, above or below the prefix, and destroys no version. It skips a run or a key for which
 // that is impossible, and reports it likewise, with ErrPreconditionFailed. It needs a read grant on the whole prefix,

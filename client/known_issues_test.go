@@ -17,7 +17,7 @@ import (
 // The stored state equals that of a published run which has lost its last file.
 func TestKnownIssueWatchReportsEarlierCopyWithListedVersions(t *testing.T) {
 	runInConfiguredCluster(t, simcluster.UseMinRevision, func(t *testing.T, f *fixture) {
-		f.putManifest("copy/manifest.json", false, f.putFilesWithListedVersions("copy/")...)
+		f.putManifest("copy/manifest.json", true, f.putFilesWithListedVersions("copy/")...)
 		f.upgradeCluster()
 		keys := f.readKeys(f.startWatcher(client.WatchOptions{RunsOnly: true}))
 		testutil.RequireKnownIssue(t, slices.Contains(keys, "copy/manifest.json"), "the incomplete copy is reported")

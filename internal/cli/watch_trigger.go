@@ -14,11 +14,12 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cli/trigger"
+	runwatcher "github.com/curlew-genomics/cpstore/internal/client/watcher"
 )
 
 const (
 	defaultWebhookTimeout = 30 * time.Second
-	// manifestLookupTimeout bounds the time for which an outage of the cluster delays a delivery.
+	// manifestLookupTimeout bounds the time for which an outage of the cluster delays the check of a run's files.
 	manifestLookupTimeout = 5 * time.Second
 )
 
@@ -157,6 +158,10 @@ func (a *application) runWatchWithFlags(
 		Receiver: t.receiver, TryTimeout: t.tryTimeout, MaxTryCount: t.maxTryCount,
 		IsObsolete: func(ctx context.Context, event trigger.Event) bool {
 			return isManifestObsolete(ctx, store, event)
+		},
+		DeferIncomplete: func(ctx context.Context, event trigger.Event) error {
+			manifest := client.ObjectInfo{Bucket: event.Bucket, Key: event.Key, Version: event.Version}
+			return runwatcher.DeferIncompleteRun(ctx, watcher, manifest)
 		},
 		Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
 	}

@@ -8,9 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -72,18 +70,22 @@ func Serve(ctx context.Context, objects *objectio.Client, options Options) error
 		defer close(isUnmounted)
 		server.Serve()
 	}()
+	identity, err := identifyMount(directory)
+	if err != nil {
+		return errors.Join(err, server.Unmount())
+	}
 	err = server.WaitMount()
 	if err == nil {
 		err = options.OnReady()
 	}
 	if err != nil {
-		return errors.Join(err, detachMount(directory))
+		return errors.Join(err, detachMount(directory, identity))
 	}
 	select {
 	case <-isUnmounted:
 		return nil
 	case <-ctx.Done():
-		return detachMount(directory)
+		return detachMount(directory, identity)
 	}
 }
 
@@ -114,12 +116,16 @@ func prepareMountPoint(path string) (string, error) {
 		return "", err
 	}
 	if len(mounts) > 0 {
+		identity, err := identifyMount(directory)
+		if err != nil {
+			return "", err
+		}
 		// The kernel answers stat from its cache, but not statfs.
-		err := unix.Statfs(directory, &unix.Statfs_t{})
+		err = unix.Statfs(directory, &unix.Statfs_t{})
 		if !errors.Is(err, syscall.ENOTCONN) {
 			return "", fmt.Errorf("%q is already the mount point of %s", directory, mounts[0].Source)
 		}
-		err = detachMount(directory)
+		err = detachMount(directory, identity)
 		if err != nil {
 			return "", err
 		}
@@ -151,24 +157,4 @@ func checkEmptyDirectory(path string) error {
 		return err
 	}
 	return fmt.Errorf("the mount point %q holds %q, expected an empty directory", path, names[0])
-}
-
-// detachMount is a lazy unmount, which fuse.Server lacks.
-func detachMount(directory string) error {
-	err := unix.Unmount(directory, unix.MNT_DETACH)
-	if errors.Is(err, syscall.EPERM) {
-		program, lookupErr := exec.LookPath("fusermount3")
-		if lookupErr != nil {
-			program = "fusermount"
-		}
-		var output []byte
-		output, err = exec.Command(program, "-u", "-z", directory).CombinedOutput()
-		if err != nil {
-			err = fmt.Errorf("%w: %s", err, strings.TrimSpace(string(output)))
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("unmount %q: %w", directory, err)
-	}
-	return nil
 }

@@ -110,6 +110,7 @@ type WatchObjectsRequest struct {
 	// Reports nothing, and moves each position past every commit that was acknowledged before the request.
 	SkipsExisting bool `protobuf:"varint,8,opt,name=skips_existing,json=skipsExisting,proto3" json:"skips_existing,omitempty"`
 	// Unless empty, selects the versions that are current and whose Content-Type begins with this.
+	// From v0.6.0, it also selects those with is_run_commit.
 	ContentType string `protobuf:"bytes,9,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
 	// How many responses the server may send as partial replies, at most MaxPartialWatchReplyCount.
 	// Each continues from the positions of the previous one, and restarts wait_ms.

@@ -57,6 +57,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Undelete
 
+- [`undelete --recursive` succeeded for a part of a run](undelete-succeeds-without-manifest.md)
 - [Two concurrent recursive undeletes restored no manifest](concurrent-undeletes-restore-no-manifest.md)
 - [A download failed while its run was undeleted](download-fails-during-undelete.md)
 - [A pass deleted the files of a restored run](expiry-breaks-undeleted-run.md)
@@ -162,6 +163,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Watch
 
+- [Watch, the mount, the mirror and undelete disagreed on what a run is](run-has-seven-definitions.md)
+- [A trigger started a pipeline for a run without its files](trigger-delivers-incomplete-run.md)
 - [A resumed watch reported an older version of a key after a newer one](resumed-watch-reports-older-version.md)
 - [A watch of a suffix accepted the cursor of a watch of runs](watch-cursor-ignores-runs-flag.md)
 - [A watch died of SIGPIPE](watch-dies-of-sigpipe.md)
@@ -466,6 +469,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## The native client: local files, pipes and signals
 
+- [SIGTERM to a detached mount unmounted its successor](sigterm-unmounts-successor.md)
 - [A background put committed after Ctrl-C](background-put-ignores-interrupt.md)
 - [A cancelled `GetFile` or `PutFile` opened its FIFO later](cancelled-call-opens-fifo.md)
 - [`Client.Close` left a `PutCommand` running, and hid an unknown outcome](close-leaves-calls-running.md)

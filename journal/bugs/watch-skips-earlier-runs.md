@@ -32,3 +32,5 @@ watcher reports only what v0.4.0 did. That includes an incomplete copy whose ver
 **Narrowed.** One chance match among 100 files made an immutable copy a run, although the other 99 versions contradicted it. The matches must now also outnumber the stored files with other versions.
 The sample ends at a lead of eight, so an earlier run takes eight lookups instead of one. A published run is now checked like a copy if half of its sample has been restored or rewritten; it stays pending, with a warning if it is immutable, only if it has also lost a file.
 `TestWatchOfRunsReportsNoEarlierCopyWhoseVersionsOftenDiffer` shows the change. What remains has the same stored state as a published run that has lost a file.
+
+Since [the classes of manifests](run-has-seven-definitions.md), version numbers count only for an immutable manifest, which no S3 tool writes.

@@ -32,6 +32,7 @@ func TestMount(t *testing.T) {
 		"versions":      testOpenFileKeepsItsVersion,
 		"shared-cache":  testJobsFetchAFileOnce,
 		"termination":   testTermination,
+		"successor":     testTerminationLeavesTheSuccessor,
 		"bad-arguments": testBadArguments,
 		"other-users":   testOtherUsers,
 	}
@@ -213,6 +214,25 @@ func testTermination(f *fixture) {
 	process = f.startMount("", directory)
 	require.NoError(f, exec.Command("umount", directory).Run())
 	require.NoError(f, process.Wait())
+}
+
+func testTerminationLeavesTheSuccessor(f *fixture) {
+	f.putObject("file", []byte("content"))
+	directory := f.TempDir()
+	startDetachedMount := func() mountProcess {
+		process := f.startMount("", directory)
+		file, err := os.Open(process.joinPath("file"))
+		require.NoError(f, err)
+		f.Cleanup(func() { _ = file.Close() })
+		output, err := exec.Command("fusermount3", "-u", "-z", directory).CombinedOutput()
+		require.NoError(f, err, string(output))
+		return process
+	}
+	require.NoError(f, startDetachedMount().stopWithSignal(syscall.SIGTERM))
+	predecessor := startDetachedMount()
+	successor := f.startMount("", directory)
+	require.NoError(f, predecessor.stopWithSignal(syscall.SIGTERM))
+	require.FileExists(f, successor.joinPath("file"))
 }
 
 func testBadArguments(f *fixture) {

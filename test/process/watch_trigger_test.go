@@ -34,7 +34,7 @@ func TestTriggers(t *testing.T) {
 	for name, test := range map[string]func(*triggerFixture){
 		"environment": testCommandEnvironment, "cursor": testCursorCoversOnlySuccesses, "webhook": testWebhook,
 		"sigterm": testInterruptedCommand, "sigkill": testKilledWatch, "timeout": testCommandTimeout,
-		"removal": testRemovedRun,
+		"removal": testRemovedRun, "incomplete": testIncompleteRun,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -188,6 +188,20 @@ func testRemovedRun(f *triggerFixture) {
 	f.waitForText("stderr", "skipped the run", 1)
 	f.stopWatch(command)
 	f.requireDeliveries()
+}
+
+func testIncompleteRun(f *triggerFixture) {
+	f.publishRun("incomplete")
+	reads := filepath.Join(f.directory, "reads")
+	f.cluster.RunSuccessfully("get", f.bucket+"/incomplete/reads", reads)
+	f.cluster.RunSuccessfully("rm", f.bucket+"/incomplete/reads")
+	command := f.startScript(`echo "$CPSTORE_PREFIX" >>delivered`)
+	f.waitForText("stderr", "deferred the run", 1)
+	f.publishRun("whole")
+	require.Equal(f, "whole\n", f.waitForText("delivered", "\n", 1))
+	f.cluster.RunSuccessfully("put", reads, f.bucket+"/incomplete/reads")
+	require.Equal(f, "whole\nincomplete\n", f.waitForText("delivered", "\n", 2))
+	f.stopWatch(command)
 }
 
 func testWebhook(f *triggerFixture) {

@@ -59,16 +59,30 @@ type Dispatcher struct {
 	MaxTryCount uint
 	// IsObsolete precedes each try. It reports whether the event's manifest is known to be no longer current.
 	IsObsolete func(context.Context, Event) bool
-	Logger     *slog.Logger
+	// DeferIncomplete, unless nil, follows IsObsolete. It returns nil if all files of the run are stored.
+	// Otherwise it returns the reason, and has arranged that the event is dispatched again once they are.
+	DeferIncomplete func(context.Context, Event) error
+	Logger          *slog.Logger
 }
 
-// DeliverEvent returns nil once a try has succeeded or the event is obsolete. It fails after MaxTryCount tries,
-// or if ctx ends.
+// DeliverEvent returns nil once a try has succeeded, or the event is obsolete or deferred. It fails after MaxTryCount
+// tries, or if ctx ends.
 func (d *Dispatcher) DeliverEvent(ctx context.Context, event Event) (isDelivered bool, _ error) {
 	logger := d.Logger.With("bucket", event.Bucket, "key", event.Key, "version", event.Version)
 	for tryCount := uint(1); !d.IsObsolete(ctx, event); tryCount++ {
+		var reason error
+		if d.DeferIncomplete != nil {
+			reason = d.DeferIncomplete(ctx, event)
+		}
 		if ctx.Err() != nil {
 			return false, ctx.Err()
+		}
+		if (reason != nil) && d.IsObsolete(ctx, event) {
+			break
+		}
+		if reason != nil {
+			logger.Warn("deferred the run until all its files are found", "reason", reason)
+			return false, nil
 		}
 		logger.Info("delivering the run", "try", tryCount)
 		err := d.sendEvent(ctx, event)

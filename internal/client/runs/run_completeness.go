@@ -10,6 +10,10 @@ import (
 // HasAllFiles reports whether the current version of each listed key has the listed content, whatever the origin of
 // manifest. It fails like ClassifyManifest, or with ErrInvalidManifest.
 func (m *ManifestCheck) HasAllFiles(ctx context.Context, manifest objectio.ObjectInfo) (bool, error) {
+	manifest, err := m.client.lookUpManifest(ctx, manifest)
+	if err != nil {
+		return false, err
+	}
 	class, err := m.classifyByFiles(ctx, manifest, compareMultipartContent)
 	return class.IsRun() || (class == ManifestOrdinaryFile), err
 }
@@ -62,6 +66,9 @@ func (m *ManifestCheck) classifyByContent(
 ) (ManifestClass, error) {
 	class := ManifestCompleteCopy
 	for _, file := range files {
+		if isListedByEarlierRelease(manifest, file.stored, file.ManifestFile) {
+			continue
+		}
 		match := m.contents.matchFile(file.stored, file.ManifestFile)
 		if (match == FileUndecided) && (mode == compareMultipartContent) {
 			var err error

@@ -122,7 +122,8 @@ func (c *Client) renewFileVersion(
 	ctx context.Context, info objectio.ObjectInfo, file *ManifestFile, makesImmutable bool,
 ) (isRenewed bool, err error) {
 	checksum := NewFileRenewal(info.Key, info.Version, info.PartCount > 0, file).ContentChecksum
-	return c.proposeRenewal(ctx, info, &protocol.RenewVersion{MakesImmutable: makesImmutable, ContentChecksum: checksum})
+	request := &protocol.RenewVersion{MakesImmutable: makesImmutable, ContentChecksum: checksum}
+	return c.proposeRenewal(ctx, info, request)
 }
 
 // proposeRenewal sets request.Version.

@@ -42,6 +42,13 @@ func matchChecksum(checksum objectio.Checksum, file ManifestFile) FileMatch {
 	return FileDiffers
 }
 
+// isListedByEarlierRelease reports whether info is the very version that a PublishInPlace of v0.5.0 has read, or an
+// undelete of it. That release recorded no content checksum, but listed the commit's log index and its millisecond.
+func isListedByEarlierRelease(manifest, info objectio.ObjectInfo, file ManifestFile) bool {
+	return (GetManifestOrigin(manifest) == OriginCommit) && info.IsImmutable &&
+		objectio.HasOriginCommit(info, file.Version, file.ModifiedAt)
+}
+
 // NewFileRenewal returns the renewal of a version that is known to have the content of file.
 // It records that content with a multipart version, so that no consumer needs to read it.
 func NewFileRenewal(key string, version uint64, isMultipart bool, file *ManifestFile) *protocol.RenewMember {

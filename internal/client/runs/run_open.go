@@ -112,7 +112,7 @@ func (r *StoredRun) openFileVersion(
 func (r *StoredRun) checkContent(reader *objectio.Reader, file ManifestFile) error {
 	info := reader.Info()
 	err := checkRunObject(info, nil, file)
-	if (err != nil) || r.isListedByEarlierRelease(info, file) {
+	if (err != nil) || isListedByEarlierRelease(r.manifest, info, file) {
 		return err
 	}
 	if r.contents.matchFile(info, file) == FileUndecided {
@@ -127,11 +127,4 @@ func (r *StoredRun) checkContent(reader *objectio.Reader, file ManifestFile) err
 		return errContentDiffers
 	}
 	return nil
-}
-
-// isListedByEarlierRelease reports whether info is the very version that a PublishInPlace of v0.5.0 has read, or an
-// undelete of it. That release recorded no content checksum, but listed the commit's log index and its millisecond.
-func (r *StoredRun) isListedByEarlierRelease(info objectio.ObjectInfo, file ManifestFile) bool {
-	return (GetManifestOrigin(r.manifest) == OriginCommit) && info.IsImmutable &&
-		objectio.HasOriginCommit(info, file.Version, file.ModifiedAt)
 }

@@ -132,15 +132,16 @@ func (r *prefixRestoration) undeleteManifest(
 	ctx context.Context, key string, options objectio.UndeleteOptions,
 ) (outcome objectio.Outcome, _ error) {
 	r.client.refreshFenceEpoch(ctx)
-	files, checksum, err := r.readRequiredFiles(ctx, key, options.VersionID)
+	run, err := r.readRequiredFiles(ctx, key, options.VersionID)
 	if err != nil {
 		return objectio.Outcome{}, err
 	}
-	objectio.RequireChecksum(&options.Condition, checksum)
+	objectio.RequireChecksum(&options.Condition, run.ManifestInfo.Checksum)
+	files := run.Manifest.Files
 	if len(files) == 0 {
 		return r.client.objects.Undelete(ctx, r.bucket, key, options)
 	}
-	err = r.client.runWithIntent(ctx, r.bucket, key, files, func(intent objectio.Condition) error {
+	err = r.runAsCommitter(ctx, run, func(intent objectio.Condition) error {
 		err := r.renewFiles(ctx, getManifestDirectory(key), files, deleteConcurrency, r.renewCurrentFile)
 		if err != nil {
 			return err
@@ -156,23 +157,21 @@ func (r *prefixRestoration) undeleteManifest(
 	return outcome, err
 }
 
-// readRequiredFiles returns none for another program's file, or for a copy that a current enclosing run lists.
-// The checksum is that of the version that it has read.
-func (r *prefixRestoration) readRequiredFiles(
-	ctx context.Context, key string, id objectio.VersionID,
-) ([]ManifestFile, objectio.Checksum, error) {
+// readRequiredFiles returns a run without files for another program's file, or for a copy that a current enclosing run
+// lists.
+func (r *prefixRestoration) readRequiredFiles(ctx context.Context, key string, id objectio.VersionID) (RunInfo, error) {
 	run, err := r.client.readManifestVersion(ctx, r.bucket, key, id)
 	if errors.Is(err, objectio.ErrInvalidManifest) && !errors.Is(err, errLaterFormat) {
-		return nil, run.ManifestInfo.Checksum, nil
+		return RunInfo{ManifestInfo: run.ManifestInfo}, nil
 	}
 	if (err != nil) || GetManifestOrigin(run.ManifestInfo).IsPublished() {
-		return run.Manifest.Files, run.ManifestInfo.Checksum, err
+		return run, err
 	}
 	enclosingRuns, err := r.openEnclosingRuns(ctx, true)
 	if isCopiedManifest(run, enclosingRuns) {
-		return nil, run.ManifestInfo.Checksum, nil
+		return RunInfo{ManifestInfo: run.ManifestInfo}, nil
 	}
-	return run.Manifest.Files, run.ManifestInfo.Checksum, err
+	return run, err
 }
 
 // renewCurrentFile is renewFile, but fails with ErrRunIncomplete instead of restoring a version.

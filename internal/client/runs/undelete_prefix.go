@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,7 @@ type prefixRestoration struct {
 	// commitSlots is weighted by countCommitSlots.
 	commitSlots *semaphore.Weighted
 	contents    contentCache
+	orphans     orphanCheck
 	// currentFiles is the cache of readCurrentFiles.
 	currentFiles sync.Map
 
@@ -65,6 +67,7 @@ type prefixRestoration struct {
 //
 // The manifests come last, so no run appears published while it lacks files. A run with a file that is no longer
 // retained gets its other files but no manifest, and the error is an ErrNotFound with a *RunError.
+// So it is if it restores an immutable object that no retained manifest lists, which may be a part of a run.
 // If files are retained but unreadable, and none is missing, it is an ErrUnreadable instead.
 // It changes no current run, above or below the prefix, and destroys no version. It skips a run or a key for which
 // that is impossible, and reports it likewise, with ErrPreconditionFailed. It needs a read grant on the whole prefix,
@@ -193,7 +196,7 @@ func (r *prefixRestoration) restoreAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.summarizeProblems()
+	return cmp.Or(r.summarizeProblems(), r.summarizeOrphans())
 }
 
 // restoreConcurrently executes the plans that produce passes to start.
@@ -237,6 +240,7 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 			r.addProblem(plan.key, fmt.Errorf("%w; it has that of the enclosing run", errManifestsDisagree))
 		}
 		r.recordResult(*selected)
+		return r.checkOrphan(ctx, plan, *selected)
 	}
 	return nil
 }

@@ -58,6 +58,9 @@ type Watcher struct {
 	// savedCursor is the content of cursorFile, or nil if that is unknown.
 	savedCursor []byte
 	poller      *watchPoller
+	// fileCheck spares a repeated DeferIncompleteRun of checkedManifest its reads.
+	checkedManifest pendingManifest
+	fileCheck       *runs.ManifestCheck
 	// err, once set, is the result of every ReadObjects.
 	err error
 }

@@ -20,8 +20,8 @@ const (
 	recheckAgeDivisor = 4
 )
 
-// errCopyIncomplete is usual during a copy, and so causes no warning.
-var errCopyIncomplete = errors.New("a listed file is not stored")
+// errFileMissing is usual during a copy, and so causes no warning.
+var errFileMissing = errors.New("a listed file is absent or has other content")
 
 var errRunIncomplete = errors.New("it may be a published run, but a listed file is not stored")
 
@@ -42,7 +42,7 @@ func (p *watchPoller) updatePending(result watchResult) {
 		position := &p.cursor.Shards[p.cursor.computeShardID(candidate.Key)]
 		if !position.hasReported(candidate.Key, candidate.Version) {
 			position.PendingManifests = append(slices.Clip(position.PendingManifests), candidate)
-			p.startRechecks(candidate)
+			p.startRechecks(candidate, false)
 		}
 	}
 }
@@ -58,20 +58,22 @@ func (p *watchPoller) handleDecision(result watchResult, consume func([]*protoco
 }
 
 // startRechecks checks candidate until it has a final answer, which it sends to p.results.
-func (p *watchPoller) startRechecks(candidate pendingManifest) {
+// With needsFiles, a committed run must also have all its files, and the caller has reported that it may not.
+func (p *watchPoller) startRechecks(candidate pendingManifest, needsFiles bool) {
 	p.calls.Go(func() {
 		startTime := time.Now()
-		hasWarned := false
+		hasWarned := needsFiles
 		check := p.client.runs.NewManifestCheck()
 		for p.recheckSlots.Acquire(p.ctx, 1) == nil {
-			events, err := p.client.recheckManifest(admission.WithoutQueueBound(p.ctx), p.bucket, candidate, check)
+			ctx := admission.WithoutQueueBound(p.ctx)
+			events, err := p.client.recheckManifest(ctx, p.bucket, candidate, check, needsFiles)
 			p.recheckSlots.Release(1)
 			if err == nil {
 				response := &protocol.WatchObjectsResponse{Events: events}
 				p.queueResult(watchResult{decided: &candidate, response: response})
 				return
 			}
-			if !hasWarned && !errors.Is(err, errCopyIncomplete) && (p.ctx.Err() == nil) {
+			if !hasWarned && !errors.Is(err, errFileMissing) && (p.ctx.Err() == nil) {
 				hasWarned = true
 				p.client.objects.GetLogger().Warn(
 					"the watch cannot check whether an object is a manifest, and keeps trying",
@@ -85,7 +87,7 @@ func (p *watchPoller) startRechecks(candidate pendingManifest) {
 
 // recheckManifest classifies a pending manifest. It returns one event, none if it can never be a run, or an error.
 func (c *Client) recheckManifest(
-	ctx context.Context, bucket string, candidate pendingManifest, check *runs.ManifestCheck,
+	ctx context.Context, bucket string, candidate pendingManifest, check *runs.ManifestCheck, needsFiles bool,
 ) ([]*protocol.WatchEvent, error) {
 	object, err := c.objects.LookUpObject(ctx, "watch", bucket, candidate.Key)
 	if errors.Is(err, objectio.ErrNotFound) {
@@ -101,6 +103,9 @@ func (c *Client) recheckManifest(
 		return nil, err
 	}
 	class, err := check.ClassifyManifest(ctx, info)
+	if needsFiles && (class == runs.ManifestCommittedRun) {
+		err = checkRunFiles(ctx, check, info)
+	}
 	switch {
 	case errors.Is(err, runs.ErrManifestReplaced), class == runs.ManifestOrdinaryFile:
 		return nil, nil
@@ -109,7 +114,7 @@ func (c *Client) recheckManifest(
 	case (class == runs.ManifestIncompleteCopy) && (info.IsImmutable || (object.IsRunCommit == nil)):
 		return nil, errRunIncomplete
 	case class == runs.ManifestIncompleteCopy:
-		return nil, errCopyIncomplete
+		return nil, errFileMissing
 	}
 	encoded, err := object.MarshalVT()
 	return []*protocol.WatchEvent{{Key: candidate.Key, Object: encoded}}, err

@@ -70,7 +70,7 @@ func startWatchPoller(client *Client, cursor *watchCursor, runsOnly bool) *watch
 	if runsOnly {
 		for _, position := range cursor.Shards {
 			for _, candidate := range position.PendingManifests {
-				p.startRechecks(candidate)
+				p.startRechecks(candidate, false)
 			}
 		}
 	}

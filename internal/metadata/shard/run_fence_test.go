@@ -132,3 +132,41 @@ func TestIdleClaimPassesToAnotherSource(t *testing.T) {
 	r.advanceTime(2 * timeoutMs)
 	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(2))
 }
+
+func TestRenewalRecordsEvidenceFromRevision5(t *testing.T) {
+	for revision, isRecorded := range map[uint32]bool{protocol.Revision4: false, protocol.Revision5: true} {
+		r := newReplicaAtRevision(t, revision)
+		getObject := func() *protocol.Object { return r.lookUpRange(manifestKey, 0, 0).Object }
+		r.requireOutcome(kindCommitted, r.newPut(manifestKey))
+		r.requireSuccess(newCommand(manifestKey, &protocol.RenewVersion{
+			Version: getObject().Version, MakesImmutable: true, MarksRunCommit: true,
+			ManifestWait: protocol.ManifestWait_MANIFEST_WAIT_BEGIN,
+		}))
+		renewed := getObject()
+		require.Equal(t, isRecorded, renewed.GetIsRunCommit())
+		require.Equal(t, isRecorded, renewed.AwaitsManifest)
+
+		r.requireSuccess(newCommand(manifestKey, &protocol.RenewVersion{
+			Version: renewed.Version, ManifestWait: protocol.ManifestWait_MANIFEST_WAIT_END,
+		}))
+		require.False(t, getObject().AwaitsManifest)
+		require.Equal(t, isRecorded, getObject().RenewalIndex == renewed.RenewalIndex)
+
+		// The version is immutable already, so a mount has not shown it as a plain object.
+		r.requireSuccess(newCommand(manifestKey, &protocol.RenewVersion{
+			Version: renewed.Version, ManifestWait: protocol.ManifestWait_MANIFEST_WAIT_BEGIN,
+		}))
+		require.False(t, getObject().AwaitsManifest)
+	}
+}
+
+func TestCommitCannotSetTheEvidenceOfRenewals(t *testing.T) {
+	r := newReplica(t)
+	put := r.newPut("key")
+	put.GetCommit().Object.ContentChecksum = make([]byte, 16)
+	put.GetCommit().Object.AwaitsManifest = true
+	r.requireOutcome(kindCommitted, put)
+	object := r.lookUpRange("key", 0, 0).Object
+	require.Empty(t, object.ContentChecksum)
+	require.False(t, object.AwaitsManifest)
+}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 )
 
 // maxConcurrentProbes bounds the subdirectories of one listing whose visibility is being checked.
@@ -54,8 +55,21 @@ func (n *Namespace) listEntries(directory Entry, minTime time.Time) ([]Entry, er
 	if isExclusive || !isValidKey(directory.ID.Path) {
 		return entries, nil
 	}
-	others, err := n.listOtherEntries(directory.ID.Path, layers, minTime)
+	others, hasOmissions, err := n.listOtherEntries(directory.ID.Path, layers, minTime)
+	if (err != nil) || !hasOmissions {
+		return append(entries, others...), err
+	}
+	// The objects of a PublishInPlace are no longer plain once its manifest is committed.
+	currentRuns, err := n.findEnclosingRuns(directory.ID.Path, getMinNestedLength(directory), time.Now())
+	isNew := func(run *runs.StoredRun) bool { return !hasLayer(layers, run) }
+	if (err == nil) && slices.ContainsFunc(currentRuns, isNew) {
+		return n.listEntries(directory, time.Now())
+	}
 	return append(entries, others...), err
+}
+
+func hasLayer(layers []layer, run *runs.StoredRun) bool {
+	return slices.ContainsFunc(layers, func(l layer) bool { return getRunID(l.tree.run) == getRunID(run) })
 }
 
 func isOwnedName(layers []layer, name string) bool {
@@ -63,13 +77,16 @@ func isOwnedName(layers []layer, name string) bool {
 }
 
 // listOtherEntries returns the subdirectories and the plain objects of prefix that belong to none of layers.
-func (n *Namespace) listOtherEntries(prefix string, layers []layer, minTime time.Time) ([]Entry, error) {
+// hasOmissions means that rule 1 may have hidden a name.
+func (n *Namespace) listOtherEntries(
+	prefix string, layers []layer, minTime time.Time,
+) (_ []Entry, hasOmissions bool, _ error) {
 	var files []Entry
 	var subdirectoryPrefixes []string
 	hasHiddenObject := false
 	for listed, err := range n.objects.List(n.ctx, n.bucket, objectio.ListOptions{Prefix: prefix, Delimiter: "/"}) {
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		name := strings.TrimSuffix(listed.Key[len(prefix):], "/")
 		switch {
@@ -89,12 +106,12 @@ func (n *Namespace) listOtherEntries(prefix string, layers []layer, minTime time
 	if hasHiddenObject {
 		err := n.confirmHidden(prefix, minTime)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 	entries, err := n.lookUpDirectories(subdirectoryPrefixes, minTime)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	directories := entries
 	for _, file := range files {
@@ -107,7 +124,7 @@ func (n *Namespace) listOtherEntries(prefix string, layers []layer, minTime time
 			entries = append(entries, file)
 		}
 	}
-	return entries, nil
+	return entries, hasHiddenObject || (len(directories) < len(subdirectoryPrefixes)), nil
 }
 
 // lookUpDirectories returns the visible ones of prefixes, in the same order.

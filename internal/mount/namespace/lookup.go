@@ -35,16 +35,19 @@ func (n *Namespace) lookUpEntry(parent Entry, name string) (Entry, error) {
 		}
 	}
 	startTime := time.Now()
-	entry, err := n.lookUpCurrentEntry(parent, name, startTime.Add(-MaxObservationAge))
+	minTime := startTime.Add(-MaxObservationAge)
+	entry, err := n.lookUpCurrentEntry(parent, name, minTime, minTime)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrStale) {
-		return n.lookUpCurrentEntry(parent, name, startTime)
+		// The commit of an enclosing run may have hidden a plain object from the first try.
+		return n.lookUpCurrentEntry(parent, name, time.Now(), startTime)
 	}
 	return entry, err
 }
 
-// lookUpCurrentEntry uses no observation from before minTime.
-func (n *Namespace) lookUpCurrentEntry(parent Entry, name string, minTime time.Time) (Entry, error) {
-	layers, err := n.loadLayers(parent, minTime)
+// lookUpCurrentEntry uses no observation of the enclosing runs from before minLayerTime,
+// and no other one from before minTime.
+func (n *Namespace) lookUpCurrentEntry(parent Entry, name string, minLayerTime, minTime time.Time) (Entry, error) {
+	layers, err := n.loadLayers(parent, minLayerTime)
 	if err != nil {
 		return Entry{}, err
 	}

@@ -2,6 +2,7 @@
 // It knows nothing about FUSE. journal/mount.md has the safety argument, which rests on four rules:
 //
 //  1. An immutable object is visible only through a committed manifest. Publish writes only immutable objects.
+//     An object that awaits the manifest of a PublishInPlace counts as mutable.
 //  2. An Entry never changes. One of a run belongs to one version of its manifest, and so do its descendants.
 //  3. An ID has one content. Another version of a key or of a manifest has other IDs.
 //  4. A directory's Entry shows at most one run of each prefix, also through its descendants.

@@ -21,8 +21,8 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 			"TestReplacedRunShowsNoLaterKeys"),
 		"version-in-id": makeRule(namespacePath+"/namespace.go", "Path: info.Key, Version: info.Version",
 			"Path: info.Key", "TestOpenFileKeepsItsVersion"),
-		"multipart-content": makeRule("internal/client/runs/run_open.go", "|| r.isListedByEarlierRelease(info, file)",
-			"|| true", "TestFileWithOtherContentThanTheManifestFails"),
+		"multipart-content": makeRule("internal/client/runs/run_open.go", "(err != nil) || isListedBy",
+			"true || isListedBy", "TestFileWithOtherContentThanTheManifestFails"),
 		"batched-content": makeRule("internal/client/runs/run_open.go",
 			" && (MatchFile(state.Info, files[index]) == FileMatches)", "", "TestWalkFetchesEachFileOnceAndAhead"),
 		"failed-read-ahead": {
