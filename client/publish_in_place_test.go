@@ -180,6 +180,36 @@ func TestPublishInPlaceRefusesUnfinishedUploads(t *testing.T) {
 	})
 }
 
+func TestPublishInPlaceRefusesTheFilesOfAnInterruptedPublisher(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		for interruptedPrefix, prefix := range map[string]string{"a": "a", "b": "b/lane", "c/lane": "c"} {
+			f.putData(prefix[:1]+"/lane/first", nil)
+			f.abandonClaim(writeRun(t, newRunFiles("lane/reads", "first")), bucket, interruptedPrefix)
+			// The claim is then idle.
+			time.Sleep(20 * time.Second)
+			_, err := f.publishInPlace(prefix)
+			require.ErrorIs(t, err, client.ErrUnavailable, prefix)
+			f.requireAbsent(prefix + "/manifest.json")
+		}
+	})
+}
+
+func TestPublishInPlaceReportsADeleteJustBeforeItsCommit(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		files := f.uploadSmallRun("run")
+		deleteFile := func() { assert.NoError(t, f.deleteKey("run/log")) }
+		publisher := f.newInterceptedClient(protocol.Method_PROPOSE, "format_version", deleteFile)
+		_, err := publisher.PublishInPlace(f.ctx, bucket, "run", client.PublishInPlaceOptions{})
+		require.ErrorIs(t, err, client.ErrVersionChanged)
+		require.ErrorContains(t, err, "run/log")
+
+		f.putData("run/log", files["log"].Data)
+		_, err = f.publishInPlace("run")
+		require.NoError(t, err)
+		f.requireDownload("run", files)
+	})
+}
+
 func TestPublishInPlaceListsTheKeysThatAreNoPaths(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		files := f.uploadSmallRun("run")

@@ -70,11 +70,12 @@ func (s *Server) handleListMembers(
 		return nil, err
 	}
 	var response *protocol.ListMembersResponse
+	unreadableDisks := s.options.Router.View().FindUnreadableDisks()
 	if len(request.ShardIds) > 0 {
-		response, err = s.listMemberPages(ctx, call, request)
+		response, err = s.listMemberPages(ctx, call, request, unreadableDisks)
 	} else {
 		err = s.runShardListing(ctx, call, s.scans.batches, request.ShardId, func(machine *shard.Shard) (err error) {
-			response, err = machine.ListMembers(s.host.DB(), request, call.KeyID())
+			response, err = machine.ListMembers(s.host.DB(), request, call.KeyID(), unreadableDisks)
 			return err
 		})
 	}
@@ -92,7 +93,7 @@ func (s *Server) handleListMembers(
 
 // listMemberPages answers request.ShardIds, with one page after another until it has maxListedMemberCount members.
 func (s *Server) listMemberPages(
-	ctx context.Context, call *rpc.Call, request *protocol.ListMembersRequest,
+	ctx context.Context, call *rpc.Call, request *protocol.ListMembersRequest, unreadableDisks map[protocol.DiskID]bool,
 ) (_ *protocol.ListMembersResponse, err error) {
 	afterKeys := map[protocol.ShardID]string{}
 	for index := range min(len(request.ShardIds), len(request.AfterKeys)) {
@@ -119,7 +120,7 @@ func (s *Server) listMemberPages(
 			}
 			shardID := reads[index].shard.id
 			request.AfterKey = afterKeys[shardID]
-			page, err := reads[index].machine.ListMembers(s.host.DB(), request, call.KeyID())
+			page, err := reads[index].machine.ListMembers(s.host.DB(), request, call.KeyID(), unreadableDisks)
 			if err != nil {
 				return err
 			}

@@ -1,12 +1,17 @@
 package metadata_test
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
@@ -50,5 +55,48 @@ func requireRewriteAfterRecovery(t *testing.T, options client.PublishOptions, de
 		require.Equal(t, len(deletedKeys), publishRun())
 		f.requireContents()
 		require.Zero(t, publishRun())
+	})
+}
+
+func TestPublishRewritesFilesThatARecoveryRestoresDuringTheCall(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		for _, name := range []string{"intact.bam", "reclaimed.bam"} {
+			content := testutil.GenerateBytes(stripedSize)
+			f.contents["42/"+name] = content
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+		}
+		options := client.PublishOptions{Concurrency: 1}
+		_, err := f.store.Publish(t.Context(), directory, bucketName, "42", options)
+		require.NoError(t, err)
+		source := f.copyMetadata()
+		_, err = f.store.Delete(t.Context(), bucketName, "42/reclaimed.bam", client.DeleteOptions{})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+
+		// The publisher reaches a storage server only after it has checked the intact file against its map.
+		isUploading := make(chan struct{})
+		reportUpload := sync.OnceFunc(func() { close(isUploading) })
+		clientConfig := f.NewClientConfig("publisher")
+		clientConfig.Timeout = 5 * time.Minute
+		dial := clientConfig.Dial
+		clientConfig.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if strings.HasPrefix(address, "storage") {
+				reportUpload()
+			}
+			return dial(ctx, address)
+		}
+		store, err := client.New(clientConfig)
+		require.NoError(t, err)
+		defer store.Close()
+		var publisher errgroup.Group
+		publisher.Go(func() error {
+			_, err := store.Publish(t.Context(), directory, bucketName, "42", options)
+			return err
+		})
+		<-isUploading
+		f.restoreMetadata(source)
+		require.NoError(t, publisher.Wait())
+		f.requireContents()
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -26,9 +27,11 @@ type RunUpload struct {
 	// target has the prefix as its key.
 	target Target
 	window PackWindow
+	// checkedView is a map at which every cached member was readable.
+	checkedView *clustermap.View
 
 	mutex sync.Mutex
-	// ids holds the highest known ID of the run upload in each shard, or 0 if the shard has not been used.
+	// ids holds the highest known ID of the run upload in each shard, or 0 if the shard is known to have none.
 	ids []uint64
 	// isLoaded is set for each shard whose members have been listed.
 	isLoaded []bool
@@ -80,6 +83,7 @@ func (c *Client) OpenRunUpload(ctx context.Context, bucket, prefix string) (*Run
 	u := &RunUpload{client: c, target: t, members: map[string]memberContent{}, uploads: map[string]memberUpload{}}
 	u.ids = make([]uint64, c.GetSettings().ShardCount)
 	u.isLoaded = make([]bool, len(u.ids))
+	u.checkedView = c.router.View()
 	return u, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -13,7 +14,7 @@ import (
 // maxMemberListShardCount keeps the after_keys of a request, which may be empty, within rpc.ComputeElementLimit.
 const maxMemberListShardCount = 256
 
-// memberListing is the state of one RunUpload.forEachStoredMember.
+// memberListing is the state of one listing of the members in some shards.
 type memberListing struct {
 	upload *RunUpload
 	visit  func(key string, member stagedMember)
@@ -21,23 +22,36 @@ type memberListing struct {
 	mutex sync.Mutex
 	// afterKeys holds the last listed key of each shard that may have further members.
 	afterKeys map[protocol.ShardID]string
+	// closedShardIDs holds the shards without an open run upload.
+	closedShardIDs []protocol.ShardID
 }
 
 // forEachStoredMember lists the members in the given shards, with one request to each metadata server for some
 // thousands of them. It calls visit serially.
 func (u *RunUpload) forEachStoredMember(
 	ctx context.Context, shardIDs []protocol.ShardID, visit func(key string, member stagedMember),
-) (err error) {
+) error {
+	return u.newMemberListing(shardIDs, "", visit).listMembers(ctx)
+}
+
+func (u *RunUpload) newMemberListing(
+	shardIDs []protocol.ShardID, afterKey string, visit func(key string, member stagedMember),
+) *memberListing {
 	l := &memberListing{upload: u, visit: visit, afterKeys: map[protocol.ShardID]string{}}
 	for _, shardID := range shardIDs {
-		l.afterKeys[shardID] = ""
+		l.afterKeys[shardID] = afterKey
 	}
+	return l
+}
+
+func (l *memberListing) listMembers(ctx context.Context) (err error) {
+	u := l.upload
 	c := u.client
 	listShard := func(ctx context.Context, shardID protocol.ShardID) error {
 		return c.queryShards(ctx, u.target.bucketID, []protocol.ShardID{shardID}, l.fetchSinglePage)
 	}
 	for (err == nil) && (len(l.afterKeys) > 0) {
-		shardIDs = slices.Collect(maps.Keys(l.afterKeys))
+		shardIDs := slices.Collect(maps.Keys(l.afterKeys))
 		if c.GetSettings().GetEffectiveRevision() >= protocol.Revision5 {
 			err = c.queryShards(ctx, u.target.bucketID, shardIDs, l.fetchPages)
 		} else {
@@ -107,6 +121,9 @@ func (l *memberListing) visitPage(page *protocol.MemberPage) {
 		l.visit(listed.Key, member)
 		l.afterKeys[page.ShardId] = listed.Key
 	}
+	if page.RunUploadId == 0 {
+		l.closedShardIDs = append(l.closedShardIDs, page.ShardId)
+	}
 	if !page.IsTruncated {
 		delete(l.afterKeys, page.ShardId)
 	}
@@ -121,4 +138,34 @@ func (u *RunUpload) MayDelete(ctx context.Context, key string) (bool, error) {
 	err := u.client.queryQueuedShard(ctx, u.target.bucketID, request.ShardId, protocol.Method_LIST_MEMBERS, request,
 		response)
 	return response.MayDelete, err
+}
+
+// ForgetLostMembers precedes a commit, which checks no fragment. It forgets the members of each shard that has closed
+// the run upload, and those that have lost a stripe. Only RenewUntilDone may run beside it.
+func (u *RunUpload) ForgetLostMembers(ctx context.Context) error {
+	view, _, err := u.client.GetRecentView(ctx)
+	if err != nil {
+		return err
+	}
+	// Unless a disk was lost, the IDs suffice. This key follows all that begin with the prefix and its slash.
+	afterKey := strings.TrimSuffix(u.target.Key, "/") + "0"
+	if view.MayHaveLostDiskSince(u.checkedView) {
+		afterKey = ""
+	}
+	l := u.newMemberListing(u.listUsedShards(), afterKey, func(key string, listed stagedMember) {
+		if (listed.uploadID == nil) && (listed.content == Content{}) {
+			u.forgetMember(key)
+		}
+	})
+	err = l.listMembers(ctx)
+	if err != nil {
+		return err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, shardID := range l.closedShardIDs {
+		u.ids[shardID] = 0
+	}
+	u.checkedView = view
+	return nil
 }

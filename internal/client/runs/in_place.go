@@ -12,10 +12,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// inPlaceSourceID is OpenIntent.source_id of every PublishInPlace. They upload no file, so they may share a claim.
-// The source IDs of directories are odd.
-const inPlaceSourceID = 2
-
 // PublishInPlaceOptions are the options of PublishInPlace.
 type PublishInPlaceOptions struct {
 	// Exclude is as in PublishOptions. The omitted objects stay below the prefix, and stay mutable.
@@ -53,15 +49,18 @@ type listedObject struct {
 // An empty object whose key ends with a slash becomes a directory. Repeating the call succeeds.
 //
 // It fails with ErrFileChanged if an object is added, replaced or deleted during the call, or if a multipart upload is
-// unfinished. It fails with ErrUnavailable during a Publish to the prefix, and with ErrPreconditionFailed if the prefix
-// has a manifest of other files. It lists the keys that cannot be paths in a *RunError.
+// unfinished. It fails with ErrUnavailable during a Publish to the same or an overlapping prefix, and for
+// stage_timeout after an interrupted one. It fails with ErrPreconditionFailed if the prefix has a manifest of other
+// files, and with ErrVersionChanged if a file was deleted beside the commit.
+// It lists the keys that cannot be paths in a *RunError.
 func (c *Client) PublishInPlace(
 	ctx context.Context, bucket, prefix string, options PublishInPlaceOptions,
 ) (RunInfo, error) {
 	ctx = admission.WithoutQueueBound(ctx)
-	p := &inPlacePublication{publisher: c.newPublication(ctx, bucket, prefix, PublishOptions{
+	p := &inPlacePublication{publisher: &publication{client: c, bucket: bucket, prefix: prefix, isInPlace: true}}
+	p.publisher.options = PublishOptions{
 		Digests: options.Digests, Concurrency: options.Concurrency, Progress: options.Progress, OnWait: options.OnWait,
-	})}
+	}
 	err := p.planRun(ctx, options.Exclude)
 	if err != nil {
 		return RunInfo{}, objectio.WrapError("publish", bucket, prefix, err)
@@ -164,6 +163,7 @@ func (p *inPlacePublication) commitRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
+	publisher.resetRecoveryView(ctx)
 	if isPublished {
 		return p.confirmRun(ctx, run)
 	}
@@ -181,7 +181,7 @@ func (p *inPlacePublication) commitRun(ctx context.Context) (RunInfo, error) {
 	holderID := rand.Uint64() | 1
 	publisher.hasLostRace = false
 	err = publisher.client.runWithClaimedIntent(
-		ctx, publisher.bucket, key, publisher.manifest.Files, inPlaceSourceID, holderID, createRun,
+		ctx, publisher.bucket, key, publisher.manifest.Files, protocol.InPlaceSourceID, holderID, createRun,
 	)
 	if publisher.hasLostRace || errors.Is(err, errEnclosingPrefixClaimed) || errors.Is(err, objectio.ErrFileChanged) {
 		publisher.releaseClaim(ctx, holderID)

@@ -2,8 +2,10 @@ package runs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -13,6 +15,7 @@ func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile)
 	if p.client.objects.GetRouter().View().Settings().Revision < protocol.Revision5 {
 		return nil
 	}
+	var changedKeys []string
 	err := forEachWindow(files, func(window []ManifestFile) error {
 		members := make([]*protocol.RenewMember, len(window))
 		for index, key := range p.listKeys(window) {
@@ -20,11 +23,40 @@ func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile)
 				Key: key, Version: window[index].Version, ManifestWait: protocol.ManifestWait_MANIFEST_WAIT_END,
 			}
 		}
-		_, err := p.client.objects.RenewBatch(ctx, p.bucket, members, false)
+		isRenewed, err := p.client.objects.RenewBatch(ctx, p.bucket, members, false)
+		for index := 0; (err == nil) && (index < len(members)); index++ {
+			if !isRenewed[index] {
+				changedKeys = append(changedKeys, members[index].Key)
+			}
+		}
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("the run is committed, but its files do not record that; repeat the command: %w", err)
+	}
+	return p.checkNoDeletedFile(ctx, changedKeys)
+}
+
+// checkNoDeletedFile fails if the run is still published, and one of keys is absent. No shard can refuse the commit
+// for the delete of a key in another shard, but the caller must not take the run for complete.
+func (p *publication) checkNoDeletedFile(ctx context.Context, keys []string) error {
+	for _, key := range keys {
+		_, err := p.client.objects.Stat(ctx, p.bucket, key)
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, objectio.ErrNotFound) {
+			_, err = p.client.objects.Stat(ctx, p.bucket, joinKey(p.prefix, ManifestName))
+		}
+		switch {
+		case errors.Is(err, objectio.ErrNotFound):
+			// The whole run was removed after its commit.
+			return nil
+		case err != nil:
+			return fmt.Errorf("the run is committed, but may lack %q; repeat the command: %w", key, err)
+		}
+		return fmt.Errorf("%w: the run is committed, but %q was deleted meanwhile; upload it again, and repeat the command",
+			objectio.ErrVersionChanged, key)
 	}
 	return nil
 }

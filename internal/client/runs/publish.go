@@ -12,7 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
-	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -73,8 +72,12 @@ type publication struct {
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
 
-	// getRecoveryView returns a map with every recovery before its first call, unless the control group is unavailable.
+	// getRecoveryView returns a map with every recovery before its first call in this try, unless the control group is
+	// unavailable. tryMapEpoch is that of the cached map before the try's first lookup of a file.
 	getRecoveryView func() (_ *clustermap.View, isCurrent bool)
+	tryMapEpoch     uint64
+	// isInPlace is set if the files are existing objects, which another publisher may have left incomplete.
+	isInPlace bool
 
 	conflictMutex sync.Mutex
 	// conflicts are the objects of an unpublished prefix that differ from their files.
@@ -98,7 +101,7 @@ func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
 ) (RunInfo, error) {
 	ctx = admission.WithoutQueueBound(ctx)
-	p := c.newPublication(ctx, bucket, prefix, options)
+	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
 	publish := p.publishDirectory
 	if options.Until != "" {
 		publish = p.publishUntil
@@ -110,15 +113,6 @@ func (c *Client) Publish(
 	}
 	run.TransferredCount = int(p.uploadedCount.Load())
 	return run, nil
-}
-
-func (c *Client) newPublication(ctx context.Context, bucket, prefix string, options PublishOptions) *publication {
-	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
-	p.getRecoveryView = async.OnceValues(func() (*clustermap.View, bool) {
-		view, isCurrent, err := c.objects.GetRecentView(ctx)
-		return view, (err == nil) && isCurrent
-	})
-	return p
 }
 
 func (p *publication) getFullPath(file ManifestFile) string {
@@ -163,6 +157,7 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	p.conflicts = nil
 	p.hasLostRace = false
 	run, err := p.readPublishedRun(ctx)
+	p.resetRecoveryView(ctx)
 	switch {
 	case err == nil:
 		// No deleter passes a current manifest, so this needs no intent.
@@ -256,7 +251,10 @@ func (p *publication) storeFiles(ctx context.Context) error {
 // confirmManifest renews an existing manifest, and rewrites it if it lacks the content type that a watch selects.
 func (p *publication) confirmManifest(ctx context.Context, run RunInfo) (RunInfo, error) {
 	info := run.ManifestInfo
-	err := p.renewManifest(ctx, run)
+	err := p.checkNoLaterRecovery(ctx)
+	if err == nil {
+		err = p.renewManifest(ctx, run)
+	}
 	if (err != nil) || hasManifestContentType(info) {
 		return run, err
 	}

@@ -31,9 +31,10 @@ const (
 	shortClaimTimeout = 15 * time.Second
 )
 
-var errPrefixClaimed = fmt.Errorf("%w: other files are being published to the prefix", objectio.ErrUnavailable)
+var errPrefixClaimed = fmt.Errorf("%w: other files are being published to the prefix, "+
+	"or that was interrupted within stage_timeout", objectio.ErrUnavailable)
 
-var errEnclosingPrefixClaimed = fmt.Errorf("%w, as a part of an enclosing run", errPrefixClaimed)
+var errEnclosingPrefixClaimed = fmt.Errorf("%w; they are a part of an enclosing run", errPrefixClaimed)
 
 // isWriteOnce requires that the bucket has been resolved.
 func (p *publication) isWriteOnce() bool {
@@ -141,15 +142,21 @@ func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 	}
 	fences, err := p.client.objects.FenceBatch(ctx, p.bucket, members)
 	for index := 0; (err == nil) && (index < len(fences)); index++ {
-		if isIntentActive(fences[index]) {
+		switch {
+		case !p.isIntentActive(fences[index]):
+		case p.isInPlace:
+			// The listing lacks either that run's manifest or its remaining files, whatever a wait would show.
+			err = errPrefixClaimed
+		default:
 			err = p.waitForIntent(ctx, getManifestDirectory(members[index].Key))
 		}
 	}
 	return err
 }
 
-func isIntentActive(fence *protocol.FenceResult) bool {
-	return fence.GetHasIntent() && !fence.GetIsClaimIdle()
+// isIntentActive also counts an idle claim in place, since its publisher may have stored only a part of its files.
+func (p *publication) isIntentActive(fence *protocol.FenceResult) bool {
+	return fence.GetHasIntent() && (p.isInPlace || !fence.GetIsClaimIdle())
 }
 
 // waitForIntent returns once the manifest of directory has no active intent.
@@ -173,7 +180,7 @@ func (p *publication) waitForIntent(ctx context.Context, directory string) error
 func (p *publication) hasIntent(ctx context.Context, directory, subdirectory string) (bool, error) {
 	request := &protocol.FenceManifest{KeepsIntent: true, Subdirectory: subdirectory}
 	fence, err := p.client.proposeFence(ctx, p.bucket, directory+ManifestName, request)
-	return isIntentActive(fence), err
+	return p.isIntentActive(fence), err
 }
 
 // releaseClaim spares another source a wait. After an interruption, the claim times out instead.

@@ -4,8 +4,31 @@ import (
 	"context"
 	"errors"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 )
+
+// A recovery may restore versions whose fragments are gone, so it invalidates a try's checks of the files. The commit
+// of a manifest then fails by the map epoch of its intent, and a confirmation by checkNoLaterRecovery.
+
+// resetRecoveryView begins a try, before its first lookup of a file.
+func (p *publication) resetRecoveryView(ctx context.Context) {
+	p.tryMapEpoch = p.client.getMapEpoch()
+	p.getRecoveryView = async.OnceValues(func() (*clustermap.View, bool) {
+		view, isCurrent, err := p.client.objects.GetRecentView(ctx)
+		return view, (err == nil) && isCurrent
+	})
+}
+
+// checkNoLaterRecovery follows a try's checks of the files. It fails with errCommitInterrupted.
+func (p *publication) checkNoLaterRecovery(ctx context.Context) error {
+	view, _, err := p.client.objects.GetRecentView(ctx)
+	if (err == nil) && (view.GetRecoveryEpoch() > p.tryMapEpoch) {
+		return errCommitInterrupted
+	}
+	return err
+}
 
 func (p *publication) mayPredateRecovery(info objectio.ObjectInfo) bool {
 	view, isCurrent := p.getRecoveryView()

@@ -91,8 +91,16 @@ func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, r
 // commitStagedFiles completes p.manifest after stageFileList, or finds conflicts.
 func (p *publication) commitStagedFiles(ctx context.Context) error {
 	err := p.verifyDirectory(ctx)
+	if err == nil {
+		err = p.stager.upload.ForgetLostMembers(ctx)
+	}
 	if err != nil {
 		return err
+	}
+	isLost := func(file ManifestFile) bool { return (file.Version == 0) && !p.stager.isStaged(file) }
+	if slices.ContainsFunc(p.manifest.Files, isLost) {
+		// The next try stages those files again, while none is visible.
+		return errCommitInterrupted
 	}
 	p.scan.updateAttributes()
 	p.isDirectoryVerified = true
@@ -101,7 +109,7 @@ func (p *publication) commitStagedFiles(ctx context.Context) error {
 	if (err != nil) || !slices.ContainsFunc(p.manifest.Files, isUncommitted) {
 		return err
 	}
-	// A shard has lost a member, or its key was taken. The local file still has the verified state, or fails its read.
+	// A member was lost just now, or its key was taken. The local file still has the verified state, or fails its read.
 	p.isResumed.Store(true)
 	return p.storeFileList(ctx, p.manifest.Files, nil)
 }

@@ -57,7 +57,9 @@ func (t *transaction) applyOpenIntent() *protocol.Error {
 	sourceID := t.command.GetOpenIntent().GetSourceId()
 	intent := t.getIntent()
 	claimedID := cmp.Or(intent.GetSourceId(), sourceID)
-	if t.isClaimIdle(intent) {
+	// The objects of an interrupted publisher are an incomplete run.
+	keepsIdleClaim := (sourceID == protocol.InPlaceSourceID) && (t.getRevision() >= protocol.Revision5)
+	if t.isClaimIdle(intent) && !keepsIdleClaim {
 		claimedID = sourceID
 	}
 	if (sourceID != 0) && (sourceID != claimedID) {

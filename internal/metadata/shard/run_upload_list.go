@@ -11,8 +11,9 @@ import (
 const maxSummarizedRows = 4096
 
 // ListMembers returns a page of the members of a run upload, without their spans.
+// A member that has lost a stripe with unreadableDisks has only its key, so that its publisher stages it again.
 func (s *Shard) ListMembers(
-	db *pebble.DB, request *protocol.ListMembersRequest, ownerKeyID string,
+	db *pebble.DB, request *protocol.ListMembersRequest, ownerKeyID string, unreadableDisks map[protocol.DiskID]bool,
 ) (*protocol.ListMembersResponse, error) {
 	return runSnapshotQuery(s, db, func(r *reader) (*protocol.ListMembersResponse, error) {
 		deletionIndex, err := s.checkQueriedBucket(request.BucketId)
@@ -25,6 +26,7 @@ func (s *Shard) ListMembers(
 			return &protocol.ListMembersResponse{}, nil
 		}
 		response := &protocol.ListMembersResponse{RunUploadId: runUpload.Id}
+		check := &readabilityCheck{reader: r, unreadableDisks: unreadableDisks, isLostByPackID: map[string]bool{}}
 		rows := r.makeMemberKey(runUpload.Id, "")
 		start := r.makeMemberKey(runUpload.Id, request.AfterKey).addByte(0)
 		for key, value := range r.scanRange(start, rows.computeEnd()) {
@@ -33,13 +35,67 @@ func (s *Shard) ListMembers(
 			if response.IsTruncated || !r.decodeRow(key, value, member) {
 				break
 			}
+			memberKey := string(key[len(rows):])
+			if check.isMemberLost(request.BucketId, memberKey, member) {
+				member = &row.Member{}
+			}
 			response.Members = append(response.Members, &protocol.StagedMember{
-				Key: string(key[len(rows):]), Size: member.Content.GetSize(), Checksum: member.Content.GetChecksum(),
+				Key: memberKey, Size: member.Content.GetSize(), Checksum: member.Content.GetChecksum(),
 				UploadId: member.UploadId,
 			})
 		}
 		return response, nil
 	})
+}
+
+// readabilityCheck finds the members with a stripe that has too few fragments outside unreadableDisks.
+type readabilityCheck struct {
+	*reader
+	unreadableDisks map[protocol.DiskID]bool
+	isLostByPackID  map[string]bool
+}
+
+func (c *readabilityCheck) isMemberLost(bucketID protocol.BucketID, key string, member *row.Member) bool {
+	if len(c.unreadableDisks) == 0 {
+		return false
+	}
+	if len(member.UploadId) == 0 {
+		if member.Span == nil {
+			return false
+		}
+		isLost, isCached := c.isLostByPackID[string(member.Span.PackId)]
+		if !isCached {
+			isLost = c.isPackLost(member.Span.PackId)
+			c.isLostByPackID[string(member.Span.PackId)] = isLost
+		}
+		return isLost
+	}
+	upload := c.getUpload(bucketID, key, member.UploadId)
+	if upload == nil {
+		return false
+	}
+	for spanKey, value := range c.scanPrefix(c.makeContentKey(upload.ContentId, sectionStripes)) {
+		span := c.decodeContentSpan(spanKey, value)
+		if (span == nil) || c.isPackLost(span.PackId) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *readabilityCheck) isPackLost(packID []byte) bool {
+	located := c.findPack(packID)
+	if located == nil {
+		return true
+	}
+	stripe := located.attempt.Stripe
+	readableCount := uint32(0)
+	for _, diskID := range stripe.DiskIds {
+		if !c.unreadableDisks[diskID] {
+			readableCount++
+		}
+	}
+	return readableCount < stripe.DataFragmentCount
 }
 
 // ListRunUploads returns a page of this shard's run uploads whose prefixes are in scope.

@@ -22,7 +22,7 @@ func TestEachRuleOfPublishInPlaceHasAFailingTest(t *testing.T) {
 			"./client", "TestRunPublishedInPlaceIsLikeAnyOther",
 		},
 		"claim": {
-			substitution{inPlacePath, "const inPlaceSourceID = 2", "const inPlaceSourceID = 0"},
+			substitution{inPlacePath, "protocol.InPlaceSourceID,", "0,"},
 			"./client", "TestPublishInPlaceRefusesUnfinishedUploads",
 		},
 	})
