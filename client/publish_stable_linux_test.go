@@ -75,6 +75,41 @@ func TestPublishUntilRefusesTheNextRun(t *testing.T) {
 	}
 }
 
+func TestPublishUntilRefusesADirectoryThatHasLostAllItsFiles(t *testing.T) {
+	for name, test := range map[string]struct {
+		emptyDuration time.Duration
+		nextPaths     []string
+	}{"between two scans": {0, []string{"RunInfo.xml"}}, "same names": {settleTime, []string{"RunInfo.xml", "reads"}}} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				directory := writeRun(t, newRunFiles("RunInfo.xml", "first", "reads", "ACGT"))
+				p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
+				time.Sleep(settleTime + time.Millisecond)
+				require.NoError(t, errors.Join(os.Remove(directory+"/RunInfo.xml"), os.Remove(directory+"/reads")))
+				time.Sleep(test.emptyDuration)
+				for _, path := range test.nextPaths {
+					writeAt(t, directory+"/"+path, 0, 100)
+				}
+				writeMarker(t, directory)
+				p.done.Wait()
+				require.ErrorIs(t, p.err, client.ErrFileChanged)
+				require.Zero(t, f.countKeys(bucket))
+			})
+		})
+	}
+}
+
+func TestPublishUntilFollowsTheRenamingOfAllItsFiles(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, newRunFiles("partial/RunInfo.xml", "first", "partial/reads", "ACGT"))
+		p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
+		time.Sleep(settleTime)
+		require.NoError(t, os.Rename(directory+"/partial", directory+"/final"))
+		writeMarker(t, directory)
+		f.requirePublished(p, bucket, directory)
+	})
+}
+
 func TestPublishUntilWaitsForACopyThatWritesTheMarkerFirst(t *testing.T) {
 	for name, keepsTimes := range map[string]bool{"with times": true, "without times": false} {
 		t.Run(name, func(t *testing.T) {

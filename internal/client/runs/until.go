@@ -40,8 +40,9 @@ var errNoChangeTime = errors.New("the file system has no reliable change time, s
 // follower is the state of a Publish with PublishOptions.Until.
 type follower struct {
 	*publication
-	local  localRun
-	marker *markerMonitor
+	local      localRun
+	marker     *markerMonitor
+	continuity runContinuity
 	// quietPeriod is the time without a change that must precede the final scan; see until_final_scan.go.
 	quietPeriod time.Duration
 	// changedAt is the time of the latest scan that differed from its predecessor.
@@ -141,7 +142,7 @@ func (f *follower) explainUnansweredCommit(ctx context.Context, lastErr error) e
 
 // isRetriedByFollower reports whether an outage, an expiry of staged data or a change of the directory explains err.
 func isRetriedByFollower(err error) bool {
-	if errors.Is(err, errMarkerRemoved) || errors.Is(err, errDirectoryReplaced) {
+	if errors.Is(err, errMarkerRemoved) || errors.Is(err, errDirectoryReplaced) || errors.Is(err, errFilesReplaced) {
 		return false
 	}
 	runError, isRunError := errors.AsType[*RunError](err)
@@ -261,14 +262,18 @@ func (f *follower) stageUntilMarker(ctx context.Context) error {
 			// The scan of another directory would discard the staged files.
 			err = f.marker.checkDirectory()
 		}
+		isObserved := false
+		if err == nil {
+			isObserved, err = f.continuity.checkScan(&f.stager.tracker, scan)
+		}
 		interval = min(2*interval, max(maxScanInterval, idleFactor*scanDuration))
 		switch {
-		case waitContext.Err() != nil:
-		case errors.Is(err, objectio.ErrInvalidArgument):
+		case errors.Is(err, objectio.ErrInvalidArgument), errors.Is(err, errFilesReplaced):
 			return err
+		case waitContext.Err() != nil:
 		case err != nil:
 			f.reportWarning(err)
-		default:
+		case isObserved:
 			if f.setScan(scan) {
 				interval = max(minScanInterval, 2*scanDuration)
 			}

@@ -67,6 +67,10 @@ func (f *follower) scanWithMarker(ctx context.Context) (*directoryScan, markerTi
 		err = scanErr
 	}
 	if err == nil {
+		// The directory has its marker, so it is not an empty mount point.
+		_, err = f.continuity.checkScan(&f.stager.tracker, scan)
+	}
+	if err == nil {
 		err = scan.settleStates(ctx)
 	}
 	if err != nil {
