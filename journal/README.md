@@ -51,6 +51,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Listings after a mass deletion](listing-tombstones.md)
 - [Watching a prefix](watch.md)
 - [Publishing while the instrument writes](publish-until.md)
+- [A manifest equals the directory at one instant](stable-scans.md)
 - [Triggers, runs from S3, and visible digests](triggers-and-in-place.md)
 - [Prefix grants, create grants and the audit log](grants-and-audit-log.md)
 - [A record of reads](read-audit.md)

@@ -117,6 +117,22 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A second publisher of a nested directory released the first one's claim](second-publisher-releases-live-claim.md)
 - [`Publish` with `Until` reported a refusal after it had committed](until-forgets-unanswered-commit.md)
 - [A publish waited for the quota that its own removed files held](obsolete-members-fill-quota.md)
+- [`publish` and `verify` omitted a file that was replaced during each listing](publish-omits-replaced-file.md)
+- [A name that was listed twice broke a manifest, and ended `publish --until`](listing-repeats-name.md)
+- [`publish --until` omitted the last files of a share with cached listings](until-omits-files-of-cached-share.md)
+- [`publish --until` recorded a mode that the file no longer had](until-omits-chmod.md)
+- [`verify` missed a write within the resolution of a timestamp](verify-misses-write-within-timestamp.md)
+- [`publish` refused an unchanged directory on a share without lasting inode numbers](publish-fails-for-unstable-inode-numbers.md)
+- [The publisher's file leases failed or blocked the instrument's opens](publisher-lease-blocks-instrument.md)
+- [`publish --until` published the instrument's next run](until-publishes-next-run.md)
+- [`publish --until` committed while rsync was still copying the run](until-commits-during-rsync.md)
+- [`publish --until` committed staged files that had been lost](until-commits-lost-members.md)
+- [`publish` accepted files that a restore had made unreadable during the call](publish-accepts-files-lost-by-restore.md)
+- [`publish --in-place` committed the files of a killed `publish`](in-place-commits-interrupted-publish.md)
+- [`publish --until` exited if its share failed after the marker](until-exits-at-share-outage.md)
+- [`publish --until` missed a marker below a trailing `**`](until-misses-marker-below-trailing-glob.md)
+- [`publish` panicked for an empty directory argument](publish-panics-for-empty-directory.md)
+- [`publish` began to upload a file above 1 TiB](publish-accepts-oversized-file.md)
 
 ## The run check and removal of runs
 

@@ -1,0 +1,16 @@
+# `publish --in-place` committed the files of a killed `publish`
+
+Found by a tester (a model). 20 s after the kill, 7 of 200 files became a run.
+
+**Cause.** It took over the publisher's claim once that was idle, although the intent was still open.
+
+**Fix.** From revision 5, a shard gives no idle claim to the source of publishers in place. These also count the idle intent of an enclosing or nested prefix.
+The renewals after their commit now report a file that was deleted just before it, which had exit code 0.
+
+**Safety.** The change only refuses an `OpenIntent`, by the entry's revision, so all replicas agree.
+
+**Limit.** After `stage_timeout`, and for an S3 tool at any time, nothing records that an upload was incomplete. The delete is reported but not prevented, since the file and the manifest have different shards.
+
+**Cost.** No further request. The command is refused for `stage_timeout` instead of 15 s.
+
+**Test.** `TestPublishInPlaceRefusesTheFilesOfAnInterruptedPublisher`, `TestPublishInPlaceReportsADeleteJustBeforeItsCommit`.

@@ -1,0 +1,9 @@
+# `publish` began to upload a file above 1 TiB
+
+Found by a tester (a model). `--dry-run` exited with 0, and a staged publish uploaded what no commit could accept.
+
+**Cause.** The scan's validation checked no size.
+
+**Fix.** It lists such a file with the other unsuitable entries, and `--until` stages none.
+
+**Test.** `TestPublishRefusesAnEmptyDirectoryNameAndAnOversizedFile`.

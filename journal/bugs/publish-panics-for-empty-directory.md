@@ -1,0 +1,9 @@
+# `publish` panicked for an empty directory argument
+
+Found by a tester (a model). `publish "$DIR"` with an unset variable printed a stack trace.
+
+**Cause.** `getFullPath` read the name's last byte.
+
+**Fix.** The name is checked with the other arguments.
+
+**Test.** `TestPublishRefusesAnEmptyDirectoryNameAndAnOversizedFile`.

@@ -1,0 +1,46 @@
+# A manifest equals the directory at one instant
+
+`publish`, `publish --until` and `verify` each had a loop that took two equal scans for the directory's state. Six bugs showed that they are not:
+a listing omits or repeats an entry that changes during it, FUSE answers from caches, and only `publish` waited for its timestamps.
+One `scanUntilStable` replaces the three loops.
+
+## The rule
+
+The first scan is only a hypothesis. A later scan confirms it, and reads each directory's own state **after** its listing.
+
+1. `settleStates` waits until a write to any file or directory would get another timestamp. All reads follow that.
+2. The next scan begins once every cache that the reads or the earlier scan may have used has expired.
+3. A file or directory with the same state in both scans was unchanged from step 1 until its second observation. Its reads, or its second listing, lie in that interval,
+   so POSIX makes that listing exact. All intervals contain the start of the second scan, which is the instant.
+4. A file whose state has changed is read again, and the loop repeats, at most 8 times. A file whose state proves nothing, through a mapping or a new inode number, is read on each side of the instant.
+
+**Excluded entries** also change their directory's state, and the manual lets them. Such directories are listed together before the next scan: under an inotify watch that reports no selected name,
+or, on a share, between two equal and conclusive states. That listing is the instant, and the scan after it confirms all the rest.
+
+The manifest takes its modes and directory times from the confirming scan, and passes the decoder's checks before it is staged.
+
+## What it assumes
+
+- The assumptions of the [manual](../docs/reference/runs.md#how-changes-are-detected) about timestamps and cache lifetimes.
+- A cache's attributes of a directory are no older than its listing. Otherwise a wrong first listing, and a change in the last cache lifetime that makes the second one wrong in the same way, can pass.
+  A third scan would exclude that, for a second wait of the lifetime in every command.
+- A file that is written through a mapping on tmpfs does not return to the same bytes between two reads.
+
+## Rejected
+
+| Option | Why |
+|---|---|
+| Repeat each listing until its directory is unchanged around it | It misses a file that moves between two directories, never ends beside a busy excluded file, and waits 2 s for each directory where timestamps are coarse |
+| One `getdents` with a buffer for the whole directory | Btrfs fixes the last index at the open, a signal ends the call early, and a share has no such lock |
+| A watch on every directory | A user has as few as 8,192, which other programs need |
+| One cache lifetime for all FUSE file systems | rclone's default is 5 minutes, and bindfs has 1 s |
+
+## Cost
+
+One `open`, `fstat` and `fstatfs` for each directory instead of an `lstat`, and a map entry. No request to the cluster. On a share with caches, each command waits once for their lifetime, and again after each change.
+On a share, an excluded entry that changes more often than one listing plus that wait now fails the command, since nothing shows which entry it was.
+
+## Test
+
+`TestManifestEqualsTheDirectoryAtOneInstant` mounts a model through FUSE. It omits and repeats the names that change during a listing, has timestamps of up to 2 s with a skewed clock, caches, and unstable inode numbers,
+and records each state that it has had. Every accepted manifest must be one of those, and an unchanged directory must be accepted. Two mutants, without the directory's state and without the wait for caches, fail it.
