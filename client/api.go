@@ -1330,8 +1330,10 @@ func (c *Client) Publish(
 // An empty object whose key ends with a slash becomes a directory. Repeating the call succeeds.
 //
 // It fails with ErrFileChanged if an object is added, replaced or deleted during the call, or if a multipart upload is
-// unfinished. It fails with ErrUnavailable during a Publish to the prefix, and with ErrPreconditionFailed if the prefix
-// has a manifest of other files. It lists the keys that cannot be paths in a *RunError.
+// unfinished. It fails with ErrUnavailable during a Publish to the same or an overlapping prefix, and for
+// stage_timeout after an interrupted one. It fails with ErrPreconditionFailed if the prefix has a manifest of other
+// files, and with ErrVersionChanged if a file was deleted beside the commit.
+// It lists the keys that cannot be paths in a *RunError.
 func (c *Client) PublishInPlace(
 	ctx context.Context, bucket, prefix string, options PublishInPlaceOptions,
 ) (RunInfo, error) {

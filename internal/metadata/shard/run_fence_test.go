@@ -117,20 +117,21 @@ func TestIdleClaimPassesToAnotherSource(t *testing.T) {
 	}
 	r := newReplica(t)
 	index := r.requireSuccess(newClaim(1)).IntentIndex
-	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(2))
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(3))
 	require.False(t, r.fenceManifest(true).IsClaimIdle)
 	r.advanceTime(2 * timeoutMs)
 	fence := r.fenceManifest(true)
 	require.True(t, fence.IsClaimIdle)
 	require.True(t, fence.HasIntent, "an expiry must still keep the files")
-	r.requireSuccess(newClaim(2))
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(protocol.InPlaceSourceID))
+	r.requireSuccess(newClaim(3))
 	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(1))
 	r.requireOutcome(kindCommitted, r.newManifestPut(index))
 
 	r = newReplicaAtRevision(t, protocol.Revision3)
 	r.requireSuccess(newClaim(1))
 	r.advanceTime(2 * timeoutMs)
-	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(2))
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(3))
 }
 
 func TestRenewalRecordsEvidenceFromRevision5(t *testing.T) {

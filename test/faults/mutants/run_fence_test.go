@@ -28,7 +28,7 @@ var runFenceMutants = map[string]substitution{
 		"isRenewed := make([]bool, len(members)); var err error; memberFiles = nil",
 	},
 	"manifest-renewal": {
-		runsDirectory + "publish.go", "err := p.renewManifest(ctx, run)", "var err error",
+		runsDirectory + "publish.go", "err = p.renewManifest(ctx, run)", "err = nil",
 	},
 	"unchanged-renewal": {
 		runsDirectory + "undelete_prefix.go",

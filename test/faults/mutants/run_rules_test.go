@@ -22,7 +22,7 @@ func TestEachRuleOfRunsHasAFailingTest(t *testing.T) {
 			"./client", "TestClaimBelongsToTheFiles",
 		},
 		"claim-timeout": {
-			substitution{shardFencePath, "if t.isClaimIdle(intent) {", "if false {"},
+			substitution{shardFencePath, "if t.isClaimIdle(intent) && ", "if false && "},
 			"./client", "TestInterruptedPublisherDelaysOtherFilesOnlyBriefly",
 		},
 		"multipart-content": {
