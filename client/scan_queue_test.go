@@ -221,3 +221,28 @@ func TestLeadershipMoveFailsNoQueuedRead(t *testing.T) {
 		}
 	})
 }
+
+func TestQueuedListingOutlastsASilenceAndEndsWithItsCaller(t *testing.T) {
+	runWithScanDelays(t, 1, protocol.Revision5, func(t *testing.T, f *scanFixture) {
+		f.countKeys(bucket)
+		leader := f.getShardLeader("key").Config.Name
+		var runningCount atomic.Int64
+		f.setDelay(func(_ string, yield func() error) error {
+			runningCount.Add(1)
+			defer runningCount.Add(-1)
+			return runSlices(2*scanTestTimeout, yield)
+		})
+		f.scanCount.Store(0)
+		time.AfterFunc(1500*time.Millisecond, func() { f.Network.Block(leader, "command") })
+		time.AfterFunc(3*time.Second, f.Network.Heal)
+		f.countKeys(bucket)
+		require.EqualValues(t, 1, f.scanCount.Load(), "the request was repeated")
+
+		ctx, cancel := context.WithCancel(f.ctx)
+		time.AfterFunc(time.Second, cancel)
+		_, err := f.store.ListPage(ctx, bucket, client.ListOptions{})
+		require.ErrorIs(t, err, context.Canceled)
+		time.Sleep(time.Second)
+		require.Zero(t, runningCount.Load(), "the server still runs the cancelled request")
+	})
+}

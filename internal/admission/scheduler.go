@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"time"
@@ -78,7 +79,7 @@ func (j *jobState) acquireSlot(queued *waiter) error {
 	}
 	j.hasSlot = true
 	j.sliceStartTime = time.Now()
-	return j.Caller.CheckDeadline()
+	return cmp.Or(j.Caller.CheckDeadline(), j.ctx.Err())
 }
 
 // releaseSlotLocked charges sliceDuration to the job's class. The caller then calls assignSlotsLocked.

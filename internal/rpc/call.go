@@ -65,15 +65,20 @@ func Handle[T any, Pointer messagePointer[T]](
 	handle func(ctx context.Context, call *Call, request *T) (Message, error),
 ) {
 	HandleAsync[T, Pointer](s, method, access, func(call *Call, request *T) {
-		s.goroutines.Go(func() {
-			async.GrowStack()
-			response, err := handle(call.Context(), call, request)
-			if err != nil {
-				call.Fail(err)
-			} else {
-				call.Reply(response)
-			}
-		})
+		s.startHandler(call, func() (Message, error) { return handle(call.Context(), call, request) })
+	})
+}
+
+// startHandler answers call with the results of handle, on a new goroutine.
+func (s *Server) startHandler(call *Call, handle func() (Message, error)) {
+	s.goroutines.Go(func() {
+		async.GrowStack()
+		response, err := handle()
+		if err != nil {
+			call.Fail(err)
+		} else {
+			call.Reply(response)
+		}
 	})
 }
 

@@ -14,17 +14,18 @@ import (
 
 // Pending is a started call.
 type Pending struct {
-	frame        frame
-	method       protocol.Method
-	isBackground bool
-	skipsPings   bool
-	isEmbeddable bool
-	response     Message
-	done         func(payload *buffer.Buffer, err error)
-	events       chan<- struct{}
-	connection   *clientConnection
-	id           uint64
-	connectDelay time.Duration
+	frame         frame
+	method        protocol.Method
+	isBackground  bool
+	skipsPings    bool
+	isEmbeddable  bool
+	isCancellable bool
+	response      Message
+	done          func(payload *buffer.Buffer, err error)
+	events        chan<- struct{}
+	connection    *clientConnection
+	id            uint64
+	connectDelay  time.Duration
 	// onProvisional may be nil.
 	onProvisional func(message []byte)
 	// startTime is set only with callLog.
@@ -39,7 +40,7 @@ type Pending struct {
 }
 
 // Cancel ends the call, unless it has ended. Afterwards the pool no longer touches its Payload or Response.
-// It does not wait for the network, and does not stop a server that has received the request.
+// It does not wait for the network, and without Request.IsCancellable does not stop a server that has the request.
 func (p *Pending) Cancel() { p.abort(context.Canceled) }
 
 // IsDone reports whether the call has ended.
@@ -54,9 +55,14 @@ func (p *Pending) abort(cause error) {
 	}
 	c := p.connection
 	c.takeCall(p.id, false)
+	var notifiesServer bool
 	isEnded := p.end(nil, func(mayHaveArrived bool) error {
+		notifiesServer = p.isCancellable && mayHaveArrived
 		return newTransportError(c.peer.address, p.method, mayHaveArrived, cause)
 	})
+	if notifiesServer {
+		c.sendCancellation(p.id)
+	}
 	if isEnded {
 		p.deliverAsync()
 	}

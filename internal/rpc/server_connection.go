@@ -56,9 +56,10 @@ type serverConnection struct {
 	// tunnel has a target if this server is the connection's forwarder, and an origin if it is the target.
 	tunnel tunnelRequest
 
-	requestBytes  atomic.Int64
-	longPollBytes atomic.Int64
-	callCount     atomic.Int64
+	requestBytes     atomic.Int64
+	longPollBytes    atomic.Int64
+	callCount        atomic.Int64
+	cancellableCalls cancellableCalls
 	// hasMadeCall is false for a connection that has sent only one-way requests.
 	hasMadeCall atomic.Bool
 	// drained wakes the read goroutine while isPaused.
@@ -262,6 +263,9 @@ func (c *serverConnection) beginFrame() error {
 		return err
 	case p.kind == kindPing:
 		c.send(newControlFrame(kindPong, nil), flushInline)
+		return c.reader.discardBody(p)
+	case (p.kind == kindOneWay) && (p.method == protocol.Method_CANCEL_CALL) && (p.getBodyBytes() == 0):
+		c.cancellableCalls.cancelCall(p.callID)
 		return c.reader.discardBody(p)
 	case p.kind != kindRequest && p.kind != kindOneWay:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame of kind %d is not valid from a client", p.kind)

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -48,127 +48,75 @@ func (c *Client) queryQueuedShard(
 		})
 }
 
+// queuedStep is the state of one Client.runQueuedStep.
+type queuedStep struct {
+	client   *Client
+	admitted admission.Step
+	bucketID protocol.BucketID
+	query    shardsQuery
+	// timeout is nil if the step has a deadline.
+	timeout *progressTimeout
+	// hasReportsByAddress holds an *atomic.Bool for each server's latest request, which is set at a progress report.
+	hasReportsByAddress sync.Map
+}
+
 // runQueuedStep runs query at the leaders of shardIDs, until each shard is answered or the bucket is deleted.
-// Unless ctx has a deadline, it times out after Config.Timeout without progress. It does not end step.
+// Unless ctx has a deadline, it times out after Config.Timeout without progress. It does not end admitted.
 func (c *Client) runQueuedStep(
-	ctx context.Context, step admission.Step, bucketID protocol.BucketID, shardIDs []protocol.ShardID,
+	ctx context.Context, admitted admission.Step, bucketID protocol.BucketID, shardIDs []protocol.ShardID,
 	query shardsQuery,
 ) error {
-	var progress *progressTimeout
-	_, hasDeadline := ctx.Deadline()
-	// A server of v0.5.0 reports no progress, and needs the deadline to skip an abandoned request.
-	if !hasDeadline && (c.GetSettings().GetEffectiveRevision() >= protocol.Revision5) {
-		progress = newProgressTimeout(ctx, c.timeout)
-		defer progress.stopTimer()
-		ctx = progress
+	s := &queuedStep{client: c, admitted: admitted, bucketID: bucketID, query: query}
+	return c.runProgressStep(ctx, ErrUnavailable, func(ctx context.Context, timeout *progressTimeout) error {
+		s.timeout = timeout
+		return c.router.CallQueuedShards(ctx, shardIDs, s.callServer, s.isQueued)
+	})
+}
+
+func (s *queuedStep) isQueued(address string) bool {
+	hasReports, isCalled := s.hasReportsByAddress.Load(address)
+	return isCalled && hasReports.(*atomic.Bool).Load()
+}
+
+// callServer is a routing.ShardsCall.
+func (s *queuedStep) callServer(
+	ctx context.Context, address string, shardIDs []protocol.ShardID,
+) ([]*protocol.Redirect, error) {
+	if s.client.router.View().IsBucketDeleted(s.bucketID) {
+		return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
 	}
-	recordProgress := func([]byte) {
-		progress.restartTimer()
-		step.RecordProgress()
+	send := func(method protocol.Method, request, response rpc.Message) error {
+		return s.sendRequest(ctx, address, rpc.Request{Method: method, Message: request, Response: response})
 	}
-	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-		if c.router.View().IsBucketDeleted(bucketID) {
-			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
+	redirects, err := s.query(send, shardIDs)
+	if (err == nil) && (len(redirects) < len(shardIDs)) {
+		s.timeout.recordAnswer()
+	}
+	return redirects, err
+}
+
+func (s *queuedStep) sendRequest(ctx context.Context, address string, request rpc.Request) error {
+	hasReports := new(atomic.Bool)
+	s.hasReportsByAddress.Store(address, hasReports)
+	request.IsCancellable = true
+	request.OnProvisional = func([]byte) {
+		hasReports.Store(true)
+		s.timeout.restartTimer()
+		s.admitted.RecordProgress()
+	}
+	_, err := s.client.router.Pool().Call(ctx, address, request)
+	code := protocol.GetCode(err)
+	listing, _ := request.Response.(*protocol.ListObjectsResponse)
+	switch {
+	case err == nil:
+		// A query may fetch many pages.
+		if len(listing.GetEntries()) > 0 {
+			s.timeout.recordAnswer()
 		}
-		send := func(method protocol.Method, request, response rpc.Message) error {
-			call := rpc.Request{Method: method, Message: request, Response: response, OnProvisional: recordProgress}
-			_, err := c.router.Pool().Call(ctx, address, call)
-			return progress.recordResult(address, response, len(shardIDs), err)
-		}
-		return query(send, shardIDs)
-	}
-	if progress == nil {
-		return c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-			return c.router.CallShards(ctx, shardIDs, callServer)
-		})
-	}
-	if c.isClosed.Load() {
-		return ErrClosed
-	}
-	return ConvertError(ctx, c.router.CallShards(ctx, shardIDs, callServer), ErrUnavailable)
-}
-
-// progressTimeout is a context that ends with context.DeadlineExceeded after a period without progress. It has no
-// deadline. The methods of nil, other than those of a context, have no effect.
-type progressTimeout struct {
-	context.Context
-	cancel  context.CancelCauseFunc
-	timeout time.Duration
-
-	mutex sync.Mutex
-	timer *time.Timer
-	// failureTime is that of the first failed request since the latest answer, or zero.
-	failureTime time.Time
-}
-
-func newProgressTimeout(parent context.Context, timeout time.Duration) *progressTimeout {
-	p := &progressTimeout{timeout: timeout}
-	p.Context, p.cancel = context.WithCancelCause(parent)
-	p.timer = time.AfterFunc(timeout, func() { p.cancel(context.DeadlineExceeded) })
-	return p
-}
-
-func (p *progressTimeout) Err() error {
-	err := p.Context.Err()
-	if (err != nil) && errors.Is(context.Cause(p.Context), context.DeadlineExceeded) {
-		return context.DeadlineExceeded
+	case errors.Is(err, context.Canceled) && s.timeout.hasExpired():
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "%s reported no progress for %s", address, s.client.timeout)
+	case hasReports.Load() && (code != protocol.Code_OVERLOADED) && (code != protocol.Code_OUTCOME_UNKNOWN):
+		s.timeout.recordFailure()
 	}
 	return err
-}
-
-func (p *progressTimeout) stopTimer() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.cancel(nil)
-	p.timer.Stop()
-}
-
-func (p *progressTimeout) restartTimer() {
-	if p == nil {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.Err() == nil {
-		p.timer.Reset(p.timeout)
-	}
-}
-
-// recordResult takes the end of a request for shardCount shards, and returns its error. A queue's progress does not
-// prolong requests that keep failing once they have their turn: two failures a timeout apart end the context.
-func (p *progressTimeout) recordResult(address string, response rpc.Message, shardCount int, err error) error {
-	if p == nil {
-		return err
-	}
-	if err == nil {
-		redirector, mayRedirect := response.(interface{ GetRedirects() []*protocol.Redirect })
-		if !mayRedirect || (len(redirector.GetRedirects()) < shardCount) {
-			p.recordAnswer()
-		}
-		return nil
-	}
-	if errors.Is(err, context.Canceled) && errors.Is(p.Err(), context.DeadlineExceeded) {
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "%s reported no progress for %s", address, p.timeout)
-	}
-	if protocol.GetCode(err) != protocol.Code_OVERLOADED {
-		p.recordFailure()
-	}
-	return err
-}
-
-func (p *progressTimeout) recordAnswer() {
-	p.restartTimer()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.failureTime = time.Time{}
-}
-
-func (p *progressTimeout) recordFailure() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.failureTime.IsZero() {
-		p.failureTime = time.Now()
-	} else if time.Since(p.failureTime) >= p.timeout {
-		p.cancel(context.DeadlineExceeded)
-	}
 }

@@ -23,6 +23,15 @@ type ShardsCall = func(ctx context.Context, address string, shardIDs []protocol.
 //
 // To stop retrying STALE_MAP for a deleted bucket, call returns BUCKET_NOT_FOUND instead.
 func (r *Router) CallShards(ctx context.Context, shardIDs []protocol.ShardID, call ShardsCall) error {
+	return r.CallQueuedShards(ctx, shardIDs, call, func(string) bool { return false })
+}
+
+// CallQueuedShards is CallShards for requests that may wait in a long queue. While isQueued holds for an address, it
+// keeps the call there open although the server is unresponsive: a saturated server often is for a moment, and a
+// repeated request would start at the end of its queue. The call then fails with its connection.
+func (r *Router) CallQueuedShards(
+	ctx context.Context, shardIDs []protocol.ShardID, call ShardsCall, isQueued func(address string) bool,
+) error {
 	caches := make(map[protocol.ShardID]*leaderCache, len(shardIDs))
 	for _, shardID := range shardIDs {
 		cache, err := r.getLeaderCache(ctx, shardID)
@@ -31,7 +40,7 @@ func (r *Router) CallShards(ctx context.Context, shardIDs []protocol.ShardID, ca
 		}
 		caches[shardID] = cache
 	}
-	shardsCall := multiShardCall{router: r, call: call, unanswered: caches}
+	shardsCall := multiShardCall{router: r, call: call, isQueued: isQueued, unanswered: caches}
 	startTime := time.Now()
 	for roundIndex := 0; len(caches) > 0; roundIndex++ {
 		if roundIndex >= immediateRoundCount || protocol.GetCode(shardsCall.lastError) == protocol.Code_OVERLOADED {
@@ -54,6 +63,7 @@ func (r *Router) CallShards(ctx context.Context, shardIDs []protocol.ShardID, ca
 type multiShardCall struct {
 	router     *Router
 	call       ShardsCall
+	isQueued   func(address string) bool
 	unanswered map[protocol.ShardID]*leaderCache
 	// gracePeriod is how long a round waits for an unresponsive server. It grows, so that a slow server can finish.
 	gracePeriod time.Duration
@@ -125,7 +135,7 @@ func (c *multiShardCall) runRound(ctx context.Context) (finalError error) {
 
 func (c *multiShardCall) abandonSilentQueries(queries map[string]*serverQuery) {
 	for _, query := range queries {
-		if query.isAbandoned || c.router.pool.IsResponsive(query.address) {
+		if query.isAbandoned || c.router.pool.IsResponsive(query.address) || c.isQueued(query.address) {
 			query.silenceTime = 0
 		} else {
 			query.silenceTime += retryInterval
