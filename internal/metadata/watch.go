@@ -325,7 +325,7 @@ func (q *watchQuery) matchesContentType(machine *shard.Shard, key string, versio
 	if current.GetObject().GetVersion() != version {
 		return false, nil
 	}
-	if current.Object.GetIsRunCommit() {
+	if current.Object.GetIsRunCommit() || current.Object.InheritsManifestType {
 		return true, nil
 	}
 	// Only clients validate attributes, and one malformed object must not end every watch of its prefix.

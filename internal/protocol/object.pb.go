@@ -348,8 +348,11 @@ type Object struct {
 	ContentChecksum []byte `protobuf:"bytes,283,opt,name=content_checksum,json=contentChecksum,proto3" json:"content_checksum,omitempty"`
 	// From Revision5: the version was mutable until a renewal for a manifest that may not be committed yet.
 	AwaitsManifest bool `protobuf:"varint,284,opt,name=awaits_manifest,json=awaitsManifest,proto3" json:"awaits_manifest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From Revision5, for a key named like a manifest: the version has replaced an immutable one that had the content
+	// type of a manifest, or this field. It stands for that type, which a change of metadata may drop.
+	InheritsManifestType bool `protobuf:"varint,285,opt,name=inherits_manifest_type,json=inheritsManifestType,proto3" json:"inherits_manifest_type,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -553,6 +556,13 @@ func (x *Object) GetContentChecksum() []byte {
 func (x *Object) GetAwaitsManifest() bool {
 	if x != nil {
 		return x.AwaitsManifest
+	}
+	return false
+}
+
+func (x *Object) GetInheritsManifestType() bool {
+	if x != nil {
+		return x.InheritsManifestType
 	}
 	return false
 }
@@ -1334,7 +1344,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x9a\a\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xd1\a\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1366,7 +1376,8 @@ const file_object_proto_rawDesc = "" +
 	"\ris_run_commit\x18\x99\x02 \x01(\bH\x00R\visRunCommit\x88\x01\x01\x12&\n" +
 	"\x0eorigin_version\x18\x9a\x02 \x01(\x04R\roriginVersion\x12*\n" +
 	"\x10content_checksum\x18\x9b\x02 \x01(\fR\x0fcontentChecksum\x12(\n" +
-	"\x0fawaits_manifest\x18\x9c\x02 \x01(\bR\x0eawaitsManifestB\x10\n" +
+	"\x0fawaits_manifest\x18\x9c\x02 \x01(\bR\x0eawaitsManifest\x125\n" +
+	"\x16inherits_manifest_type\x18\x9d\x02 \x01(\bR\x14inheritsManifestTypeB\x10\n" +
 	"\x0e_is_run_commit\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +

@@ -108,6 +108,7 @@ func (m *Object) CloneVT() *Object {
 	r.IsRunRemoval = m.IsRunRemoval
 	r.OriginVersion = m.OriginVersion
 	r.AwaitsManifest = m.AwaitsManifest
+	r.InheritsManifestType = m.InheritsManifestType
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -579,6 +580,9 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.AwaitsManifest != that.AwaitsManifest {
+		return false
+	}
+	if this.InheritsManifestType != that.InheritsManifestType {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1095,6 +1099,18 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InheritsManifestType {
+		i--
+		if m.InheritsManifestType {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.AwaitsManifest {
 		i--
@@ -2145,6 +2161,9 @@ func (m *Object) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AwaitsManifest {
+		n += 3
+	}
+	if m.InheritsManifestType {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3510,6 +3529,26 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsManifest = bool(v != 0)
+		case 285:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritsManifestType", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InheritsManifestType = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

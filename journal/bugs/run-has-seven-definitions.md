@@ -15,7 +15,7 @@ What a committer has verified is recorded with the object, from revision 5.
 | A complete copy lacked its links and modes while its check took over 2 s | Calls inside the copy wait for the check | `TestCheckOfACopyDelaysOnlyTheCallsInsideIt` |
 | `ls` of their parent downloaded all copies | The directory of a copy belongs to no run, so it needs no class | The same |
 | `open` and `ls` downloaded the files of a restored or confirmed run | A renewal records `content_checksum`, and marks a confirmed copy | `TestOpenReadsNoMultipartFileThatACommitterHasVerified` |
-| A change of metadata hid a run | A marked manifest needs no content type, and its identical replacement keeps the mark | `TestChangeOfMetadataKeepsTheRun` |
+| A change of metadata hid a run | The identical replacement of an immutable manifest inherits its mark and its type | `TestChangeOfMetadataKeepsTheRun` |
 | Listings were partial during `publish --in-place` | Its objects have `awaits_manifest` until the commit | `TestObjectsStayVisibleDuringAPublishInPlace`, `TestCallThatOverlapsTheCommitInPlaceFindsTheObjects` |
 | A listing omitted the links of a nested run that the enclosing one lists | A listed manifest is looked up too | `TestNestedRunKeepsItsEntriesInsideARunThatListsIt` |
 | A grant inside a run showed an empty directory | The call fails, unless the servers confirm that no manifest is above it | `TestFileOfARunOutsideTheGrantIsAnErrorAndNoAbsence` |
@@ -33,7 +33,7 @@ The shard applies all of this only from revision 5, and reads only its own rows.
   An undelete copies it with the content. A commit cannot set it, and inherits it only from an immutable version whose checksum is equal or whose bytes the writer has compared.
   A differing value proves nothing, so a false one cannot hide a file.
 - **`is_run_commit`** still means that all files were stored while the manifest was current. A confirmation renews the files and then the manifest, as it did before.
-  Only identical bytes replace an immutable manifest, so its successor describes the same run.
+  Only identical bytes replace an immutable manifest, so its successor describes the same run. `inherits_manifest_type` only makes it a candidate whose files are checked.
 - **`awaits_manifest`** is set only on a version that was mutable, and so visible already. A publish of a directory never sets it. The command that clears it leaves `renewal_index`, so it neither
   protects a file nor fails a removal. A listing that has omitted a name looks up the enclosing manifests again, since the flag is cleared only after the commit.
 - **A run that v0.5.0 has published in place** has no recorded checksums. Its file is accepted unread only if the manifest is marked, and lists both the log index and the millisecond of that version's commit.

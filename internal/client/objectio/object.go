@@ -57,7 +57,12 @@ type ObjectInfo struct {
 	contentChecksum Checksum
 	// isRunCommit is Object.is_run_commit, and hasRunCommitMark its presence. awaitsManifest is Object.awaits_manifest.
 	isRunCommit, hasRunCommitMark, awaitsManifest bool
+	// inheritsManifestType is Object.inherits_manifest_type.
+	inheritsManifestType bool
 }
+
+// InheritsManifestType returns Object.inherits_manifest_type.
+func InheritsManifestType(info ObjectInfo) bool { return info.inheritsManifestType }
 
 // GetRunCommitMark returns Object.is_run_commit, and whether the version has that field.
 func GetRunCommitMark(info ObjectInfo) (isRunCommit, isRecorded bool) {
@@ -110,7 +115,7 @@ func NewObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, err
 		IsImmutable: object.IsImmutable,
 		committedAt: convertTime(object.CommittedUnixMs), originVersion: object.OriginVersion,
 		isRunCommit: object.GetIsRunCommit(), hasRunCommitMark: object.IsRunCommit != nil,
-		awaitsManifest: object.AwaitsManifest,
+		awaitsManifest: object.AwaitsManifest, inheritsManifestType: object.InheritsManifestType,
 	}
 	copy(info.contentChecksum[:], object.ContentChecksum)
 	copy(info.Checksum[:], object.Checksum)

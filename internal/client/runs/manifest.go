@@ -13,13 +13,14 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // ManifestName is the last element of a manifest's key.
 const ManifestName = "manifest.json"
 
 // ManifestContentType marks an object as a manifest. The files of a run have no content type.
-const ManifestContentType = "application/json"
+const ManifestContentType = protocol.ManifestContentType
 
 // Manifest lists the entries of a published run. Each list is sorted by Path, in byte order.
 type Manifest struct {

@@ -33,10 +33,11 @@ const (
 // GetManifestOrigin requires the result of a lookup, since a listing has no content type.
 func GetManifestOrigin(info objectio.ObjectInfo) ManifestOrigin {
 	isRunCommit, isRecorded := objectio.GetRunCommitMark(info)
+	hasType := hasManifestContentType(info) || objectio.InheritsManifestType(info)
 	switch {
 	case isRunCommit:
 		return OriginCommit
-	case !runfence.IsManifestKey(info.Key) || !hasManifestContentType(info):
+	case !runfence.IsManifestKey(info.Key) || !hasType:
 		return OriginFile
 	case !isRecorded && info.IsImmutable:
 		return OriginUnrecorded

@@ -180,7 +180,7 @@ func (t *transaction) recordRunEvidence(object *protocol.Object, request *protoc
 	}
 }
 
-// inheritRunEvidence replaces what the sender of commit has set in the fields that renewals write. The replacement of
+// inheritRunEvidence replaces what the sender of commit has set in the fields of Revision5. The replacement of
 // an immutable version has its bytes, as after a change of metadata, and so keeps them. previous may be nil.
 func (t *transaction) inheritRunEvidence(previous *protocol.Object, commit *protocol.Commit) {
 	if t.getRevision() < protocol.Revision5 {
@@ -189,6 +189,8 @@ func (t *transaction) inheritRunEvidence(previous *protocol.Object, commit *prot
 	object := commit.Object
 	object.ContentChecksum = nil
 	object.AwaitsManifest = previous.GetAwaitsManifest()
+	object.InheritsManifestType = previous.GetIsImmutable() && runfence.IsManifestKey(t.command.Key) &&
+		previous.HasManifestType()
 	if !previous.GetIsImmutable() || (object.PartCount == 0) {
 		return
 	}

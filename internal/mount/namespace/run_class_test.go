@@ -199,6 +199,17 @@ func TestChangeOfMetadataKeepsTheRun(t *testing.T) {
 		f.publishRun("42", contents{"reads": "1", "empty/": ""})
 		f.putObject("42/manifest.json", f.getObject("42/manifest.json"), client.PutOptions{})
 		f.requireTree(contents{"42/": "", "42/reads": "1", "42/empty/": ""})
+
+		// A run of v0.4.0 has no mark either.
+		immutableOptions := jsonOptions
+		immutableOptions.IsImmutable = true
+		f.putObject("unmarked/reads", "1", client.PutOptions{IsImmutable: true})
+		f.putObject("unmarked/manifest.json", f.getObject("42/manifest.json"), immutableOptions)
+		for range 2 {
+			f.putObject("unmarked/manifest.json", f.getObject("42/manifest.json"), client.PutOptions{})
+			time.Sleep(time.Second)
+			require.Equal(t, contents{"reads": "1", "empty/": ""}, f.readTree(f.requireEntry("unmarked")))
+		}
 	})
 }
 

@@ -198,9 +198,11 @@ func (m *runModel) publishObjects(prefix string) bool {
 func (m *runModel) dropMetadata(prefix string) bool {
 	for _, key := range m.listKeys(prefix + "/") {
 		object := *m.objects[key]
+		keepsType := object.isTyped && object.isImmutable
 		object.isTyped = false
 		object.isCommitted = object.isCommitted && object.isImmutable
 		m.putModelObject(key, object)
+		m.objects[key].isTyped = keepsType
 	}
 	return len(m.listKeys(prefix+"/")) > 0
 }

@@ -10,7 +10,7 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 	requireFailingTests(t, map[string]testedRule{
 		"hidden-run-files": makeRule(namespacePath+"/namespace.go", "return !info.IsImmutable", "return true",
 			"TestUnfinishedPublishIsInvisible"),
-		"manifest-type": makeRule("internal/client/runs/run_class.go", " || !hasManifestContentType(info)", "",
+		"manifest-type": makeRule("internal/client/runs/run_class.go", "hasType := ", "hasType := true || ",
 			"TestUnfinishedPublishIsInvisible"),
 		"uncached-absence": makeRule(namespacePath+"/lookup.go",
 			"if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrStale) {", "if false {",
