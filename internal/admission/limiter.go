@@ -226,10 +226,7 @@ func (l *Limiter) detectOverloadLocked(keyID string, now time.Time) {
 	for _, w := range l.windows {
 		if w.waiters.getDelay(keyID, now) >= overloadQueueDelay {
 			w.waiters.removeWaitersSince(keyID, now.Add(-maxRefusalDelay), ErrOverloaded)
-			// It is too late to refuse the others, and a window of one slot could keep them for their whole timeout.
-			_, remainingCount := w.waiters.getOldestWaiter(keyID)
-			w.stepCount += remainingCount
-			w.waiters.removeWaitersSince(keyID, time.Time{}, nil)
+			w.admitOverdueWaiters(keyID)
 		}
 	}
 }

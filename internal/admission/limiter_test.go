@@ -305,6 +305,20 @@ func TestDelayedAnswerKeepsUnboundedQueueWaiting(t *testing.T) {
 	})
 }
 
+// The backlog that is too old to refuse must not bypass its window, and fill the server's queue.
+func TestStartOfOverloadDelaysNoOtherClient(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		limiters := newLimiters(2)
+		m.operations.Go(func() { m.runOpenLoop(t.Context(), limiters[:1], 5, 8*time.Second) })
+		for range 40 {
+			startTime := time.Now()
+			require.NoError(t, m.runOperation(t.Context(), limiters[1]))
+			require.Less(t, time.Since(startTime), 4*targetDelay)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
 // fillWindow returns the steps that hold all slots of leader.
 func fillWindow(t *testing.T, limiter *Limiter) (steps []Step) {
 	for range initialLimit {

@@ -21,6 +21,8 @@ const (
 	overloadQueueDelay = 2 * targetDelay
 	// An operation that has waited for maxRefusalDelay is no longer refused.
 	maxRefusalDelay = 1800 * time.Millisecond
+	// maxOverdueCount bounds how many of those start beyond their window when an overload is detected.
+	maxOverdueCount = initialLimit / 2
 )
 
 // queueBound limits the waiting operations of one access key, over all windows. Limiter.mutex guards it.

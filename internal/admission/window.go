@@ -124,3 +124,17 @@ func (w *window) admitWaiters() {
 		w.waiters.admitNextWaiter()
 	}
 }
+
+// admitOverdueWaiters follows the refusal of a key's backlog. It is too late to refuse the remaining waiters, and a
+// window of one slot could keep them for their whole timeout. So up to maxOverdueCount start beyond the limit.
+// A client with more has a larger window, and they would delay every other client if they started at once.
+func (w *window) admitOverdueWaiters(keyID string) {
+	for range maxOverdueCount {
+		oldest, _ := w.waiters.getOldestWaiter(keyID)
+		if oldest == nil {
+			return
+		}
+		w.stepCount++
+		w.waiters.removeWaiter(oldest, nil)
+	}
+}
