@@ -76,6 +76,5 @@ An announcement only selects where a client sends a request, so no safety argume
 
 These are from a copy of the test with a load of 3.5 to 4 s. Overtaking added to the same queues, gained nothing beside the announcement either, and was dropped. The test itself failed 3 of 480 runs before, and 0 of 480 after.
 
-**Open.** Two of 480 runs of that copy with the announcement, one of them also with overtaking, had another pattern, which 484 runs without it did not show. After the failover, puts fell from 300 to 130 a second and waited over 1 s for admission.
-Their commits took under 30 ms, but their fragment writes 150 ms. The likely cause is that a poll ends at a quorum, so the slowest witnesses exert no back pressure: polls fill the capacity that admission gives up, and their queues never drain.
-That was inferred from the traces of two puts. A bound on the unanswered polls of each member would test it.
+Two of 480 runs of that copy with the announcement, one of them also with overtaking, had another pattern, which 484 runs without it did not show. After the failover, puts fell from 300 to 130 a second and waited over 1 s for admission.
+Their commits took under 30 ms, but their fragment writes 150 ms. The guess that the polls queue at the slowest witnesses was wrong: [clients avoided healthy servers](bugs/avoided-servers-overload-the-others.md).

@@ -482,6 +482,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A TLS key update failed an upload that had lasted 10 s](tls-key-update-fails-upload.md)
 - [Unread downloads made a gateway hold twice its transfer budget](unread-downloads-fill-gateway.md)
 - [The open `Wait` calls of a client made its puts fail](waits-block-puts.md)
+- [Clients avoided healthy servers, and overloaded the others](avoided-servers-overload-the-others.md)
+- [A client that detected an overload sent its old backlog at once](overload-releases-backlog.md)
 
 ## The native client: local files, pipes and signals
 

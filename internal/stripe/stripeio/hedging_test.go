@@ -45,6 +45,32 @@ func TestTwoSlowServersOfEightAreAvoided(t *testing.T) {
 	})
 }
 
+// Avoiding two servers raises the load of the others. Once those are as slow, the avoidance must end.
+func TestAvoidedServersAreUsedOnceTheOthersAreAsSlow(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		const slowLatency = 40 * time.Millisecond
+		f.update(func() {
+			f.latencies[1] = slowLatency
+			f.latencies[2] = slowLatency
+		})
+		f.warmUp()
+		listUsedDisks := func(stripeCount int) (diskIDs []protocol.DiskID) {
+			for range stripeCount {
+				attemptID := protocol.NewAttemptID(1, 1, time.Now())
+				stripe, err := f.transfer.Stage(f.t.Context(), attemptID, make([]byte, smallSize))
+				require.NoError(f.t, err)
+				diskIDs = append(diskIDs, stripe.DiskIds...)
+			}
+			return diskIDs
+		}
+		listUsedDisks(50)
+		require.NotContains(f.t, listUsedDisks(20), protocol.DiskID(1))
+
+		f.setLatencies(slowLatency)
+		require.Subset(f.t, listUsedDisks(60), []protocol.DiskID{1, 2})
+	})
+}
+
 func TestHedgingCutsRandomStallsWithinItsBudget(t *testing.T) {
 	runWithServers(t, func(f *fixture) {
 		const stallDuration = 200 * time.Millisecond

@@ -56,19 +56,17 @@ const (
 type slownessAverage struct {
 	value     float64
 	updatedAt time.Time
+	// median is that of sizeClass at updatedAt.
+	median    time.Duration
+	sizeClass int
 }
 
-func (a slownessAverage) getValue(now time.Time) float64 {
-	return a.value * math.Exp2(-float64(now.Sub(a.updatedAt))/float64(slownessHalfLife))
-}
-
-func (a slownessAverage) isSlow() bool {
-	return a.value > slownessThreshold && a.getValue(time.Now()) > slownessThreshold
-}
-
-func (a slownessAverage) addSample(sample float64, now time.Time) slownessAverage {
-	sample = min(max(sample, minSlownessSample), maxSlownessSample)
-	value := a.getValue(now)
-	value += (sample - value) * slownessSampleWeight
-	return slownessAverage{value: min(value, maxSlowness), updatedAt: now}
+// getValue takes the present median of a.sizeClass. An avoided server has become less slow by as much as the others
+// have become slower. Otherwise avoiding it could overload them for as long as its slowness lasts.
+func (a slownessAverage) getValue(now time.Time, median time.Duration) float64 {
+	value := a.value * math.Exp2(-float64(now.Sub(a.updatedAt))/float64(slownessHalfLife))
+	if (value > 0) && (median > a.median) {
+		return max(value-math.Log2(float64(median)/float64(a.median)), 0)
+	}
+	return value
 }

@@ -92,9 +92,27 @@ func (t *tracker) recordSuccess(size int, calls []*call) {
 			window.addSample(latency)
 			slowness = math.Log2(float64(latency) / float64(baseline))
 		}
-		t.slownessByNodeID[call.nodeID] = t.slownessByNodeID[call.nodeID].addSample(slowness, now)
+		value := t.getSlownessLocked(call.nodeID, now)
+		value += (min(max(slowness, minSlownessSample), maxSlownessSample) - value) * slownessSampleWeight
+		t.setSlownessLocked(call.nodeID, min(value, maxSlowness), getSizeClass(size), now)
 	}
 	t.budget.repay(successCount, refundCount)
+}
+
+// getMedianLocked is at least the latency below which no server is slow.
+func (t *tracker) getMedianLocked(sizeClass int) time.Duration {
+	return max(t.latencies[sizeClass].median, t.minHedgeDelay/2)
+}
+
+func (t *tracker) getSlownessLocked(nodeID protocol.NodeID, now time.Time) float64 {
+	average := t.slownessByNodeID[nodeID]
+	return average.getValue(now, t.getMedianLocked(average.sizeClass))
+}
+
+func (t *tracker) setSlownessLocked(nodeID protocol.NodeID, value float64, sizeClass int, now time.Time) {
+	t.slownessByNodeID[nodeID] = slownessAverage{
+		value: value, updatedAt: now, median: t.getMedianLocked(sizeClass), sizeClass: sizeClass,
+	}
 }
 
 // getLatencyRange requires a successful call.
@@ -113,7 +131,9 @@ func getLatencyRange(calls []*call) (minLatency, maxLatency time.Duration) {
 func (t *tracker) getHealth(nodeID protocol.NodeID) health {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.slownessByNodeID[nodeID].isSlow() {
+	// The first comparison spares most servers the second.
+	if (t.slownessByNodeID[nodeID].value > slownessThreshold) &&
+		(t.getSlownessLocked(nodeID, time.Now()) > slownessThreshold) {
 		return slow
 	}
 	return healthy
@@ -133,7 +153,7 @@ func (t *tracker) considerServer(nodeID protocol.NodeID) float64 {
 	average := t.slownessByNodeID[nodeID]
 	average.value *= slownessDecayFactor
 	t.slownessByNodeID[nodeID] = average
-	return average.getValue(time.Now())
+	return t.getSlownessLocked(nodeID, time.Now())
 }
 
 // considerSlowServer is considerServer for a write. It reports whether this write should probe the server, which
@@ -145,6 +165,6 @@ func (t *tracker) considerSlowServer(nodeID protocol.NodeID) (isProbe bool) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.slownessByNodeID[nodeID] = slownessAverage{value: probedSlowness, updatedAt: time.Now()}
+	t.setSlownessLocked(nodeID, probedSlowness, t.slownessByNodeID[nodeID].sizeClass, time.Now())
 	return true
 }
