@@ -33,10 +33,10 @@ A recovery from an older copy can name a stripe that a lost rewrite has deleted,
 
 7. **Each rewritten fragment begins with a header** that describes its stripe. The search reads it from the unreferenced fragments that have the key hash of an unreadable pack.
    A stripe is deleted only after its successor is committed, and nothing is deleted from a recovery until its confirmation. So some stripe holds each span that no history has deleted.
-8. **Adoption is another rewrite,** whose source is the found stripe with the most live bytes, among those that hold the [live bytes of the newest](bugs/adoption-prefers-omitted-history.md).
+8. **Adoption [accepts the found stripe in place](bugs/adoption-needs-free-space.md),** and [merges](bugs/adoption-drops-file-of-stopped-servers.md) the stripes of two histories by another rewrite.
    Its whole payload must match the header's SHA-256, because it may have failed step 5.
-9. **An adoption drops live offsets only if the pack's own stripe is lost:** more than m of its fragments are confirmed missing, or on lost disks. Such offsets are those of files
-   whose deletes the recovery has lost. They stay live and unreadable until they are deleted again, as any such object does. While the disks are only silent, the search stays unfinished.
+9. **An adoption drops live offsets only if the pack's own stripe is lost:** more than m of its fragments are confirmed missing, or on lost or draining disks that do not answer. Such offsets are
+   those of files whose deletes the recovery has lost. They stay live and unreadable until a search finds them, or they are deleted again. While active disks are only silent, the search stays unfinished.
 10. **No client can store a header.** A storage server refuses a fragment that begins with one, unless it is a node's background write. A repair refuses to decode one from a stripe without a header.
 
 ### Limits
@@ -80,7 +80,7 @@ The fault harness finds a pack that dies with its first span, a rewrite from wro
 | Design | Built | Why |
 |---|---|---|
 | A row in `D` for each dead span, and a count of dead bytes | One row with the set of live offsets | A count needed special cases for duplicates and adoptions, and `COUNTS_DEATHS` loses a neighbour without them. The row has at most 4 KB, and an entry writes it once |
-| A found stripe is accepted in place, or copied if it is dead or misplaced | It is always copied | One path instead of two, and no exception to the fence. The adopted packs take their space twice until the confirmation |
+| A found stripe is accepted in place, or copied if it is dead or misplaced | It is always copied | One path instead of two, and no exception to the fence. The adopted packs take their space twice until the confirmation, which [was a bug](bugs/adoption-needs-free-space.md) |
 | An HMAC in the header, under a secret that is never rotated | Servers refuse headers from clients | There was no such secret, and the node secrets rotate. With an HMAC, a reader could also copy a valid header onto other bytes, and make the search try combinations |
 | An adoption whenever the stripe is unreadable | Rule 9 | `DROPS_WHILE_SILENT`: it discards files that are readable again a moment later |
 | A queue ordered by due time | A scan of `D` twice in each read lease | No second row to keep consistent, and the policy is not a replay rule. A row is scanned at most 576 times before its rewrite |

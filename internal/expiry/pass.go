@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -110,7 +111,7 @@ func (p *pass) confirmRules(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case slices.ContainsFunc(view.Groups(), (*protocol.Group).HasUnconfirmedRecovery):
+	case clustermap.ActivityExpiry.IsSuspendedAnywhere(view.Groups()):
 		return errUnconfirmedRecovery
 	case view.Bucket(p.bucket.Id).GetEpoch() != p.bucket.Epoch:
 		return errBucketChanged

@@ -124,7 +124,7 @@ func (s *deleteSchedule) admitRequest(settings *protocol.Settings, disk *protoco
 func isReclamationHeld(host *multiraft.Host, view *clustermap.View, shardID protocol.ShardID) bool {
 	status, _ := host.GetStatus(shardID)
 	isReplaced := status.AppliedIndex < view.Group(shardID).GetRecovery().GetFirstIndex()
-	return isReplaced || view.HasUnconfirmedRecovery(shardID)
+	return isReplaced || view.IsSuspended(clustermap.ActivityReclamation, shardID)
 }
 
 // startDeletes starts to drain the queues of the phase's disks that are due, each disk on its own goroutine.

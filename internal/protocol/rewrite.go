@@ -141,8 +141,12 @@ func (s *RewriteSource) Validate(ranges rangeset.Set) error {
 		return err
 	}
 	missingRanges := ranges.Subtract(s.Ranges)
-	if len(missingRanges) > 0 {
+	switch {
+	case len(missingRanges) == 0:
+		return nil
+	case (s.Supplement != nil) && (s.Supplement.Supplement == nil):
+		return s.Supplement.Validate(missingRanges)
+	default:
 		return Errorf(Code_INVALID_ARGUMENT, "the source lacks %d bytes of ranges", missingRanges.CountBytes())
 	}
-	return nil
 }

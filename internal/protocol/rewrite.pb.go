@@ -102,6 +102,79 @@ func (x *ReplaceStripe) GetMayDropLiveRanges() bool {
 	return false
 }
 
+// AdoptStripe makes a recovered shard reference fragments that lost entries had committed, on the disks where a search
+// has found them. Only the shard's leader proposes it. A refusal changes nothing. Needs Revision5.
+type AdoptStripe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command fails unless the shard has this stripe at these locations.
+	Expected *Stripe `protobuf:"bytes,1,opt,name=expected,proto3" json:"expected,omitempty"`
+	// Either expected at other locations, or a stripe into which its pack was rewritten.
+	Stripe *Stripe `protobuf:"bytes,2,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// Set only in the second case, as in ReplaceStripe. ranges may lack live offsets.
+	PackId        []byte   `protobuf:"bytes,3,opt,name=pack_id,json=packId,proto3" json:"pack_id,omitempty"`
+	Ranges        []uint32 `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptStripe) Reset() {
+	*x = AdoptStripe{}
+	mi := &file_rewrite_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptStripe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptStripe) ProtoMessage() {}
+
+func (x *AdoptStripe) ProtoReflect() protoreflect.Message {
+	mi := &file_rewrite_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptStripe.ProtoReflect.Descriptor instead.
+func (*AdoptStripe) Descriptor() ([]byte, []int) {
+	return file_rewrite_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AdoptStripe) GetExpected() *Stripe {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *AdoptStripe) GetStripe() *Stripe {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *AdoptStripe) GetPackId() []byte {
+	if x != nil {
+		return x.PackId
+	}
+	return nil
+}
+
+func (x *AdoptStripe) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 // StripeHeader describes a stripe that a rewrite has staged, and begins each of its fragments.
 // See docs/internals/formats/stripe.md.
 type StripeHeader struct {
@@ -119,7 +192,7 @@ type StripeHeader struct {
 
 func (x *StripeHeader) Reset() {
 	*x = StripeHeader{}
-	mi := &file_rewrite_proto_msgTypes[1]
+	mi := &file_rewrite_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +204,7 @@ func (x *StripeHeader) String() string {
 func (*StripeHeader) ProtoMessage() {}
 
 func (x *StripeHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_rewrite_proto_msgTypes[1]
+	mi := &file_rewrite_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +217,7 @@ func (x *StripeHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeHeader.ProtoReflect.Descriptor instead.
 func (*StripeHeader) Descriptor() ([]byte, []int) {
-	return file_rewrite_proto_rawDescGZIP(), []int{1}
+	return file_rewrite_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StripeHeader) GetPackId() []byte {
@@ -199,13 +272,15 @@ type RewriteSource struct {
 	PayloadSha256 []byte `protobuf:"bytes,3,opt,name=payload_sha256,json=payloadSha256,proto3" json:"payload_sha256,omitempty"`
 	// A FragmentSet: the fragments that the search has not found. Their disk IDs and checksums are placeholders.
 	MissingFragments uint32 `protobuf:"varint,4,opt,name=missing_fragments,json=missingFragments,proto3" json:"missing_fragments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Supplies the offsets that ranges lacks. It has no supplement itself. v0.5.0 refuses a request that needs it.
+	Supplement    *RewriteSource `protobuf:"bytes,5,opt,name=supplement,proto3" json:"supplement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RewriteSource) Reset() {
 	*x = RewriteSource{}
-	mi := &file_rewrite_proto_msgTypes[2]
+	mi := &file_rewrite_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +292,7 @@ func (x *RewriteSource) String() string {
 func (*RewriteSource) ProtoMessage() {}
 
 func (x *RewriteSource) ProtoReflect() protoreflect.Message {
-	mi := &file_rewrite_proto_msgTypes[2]
+	mi := &file_rewrite_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +305,7 @@ func (x *RewriteSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewriteSource.ProtoReflect.Descriptor instead.
 func (*RewriteSource) Descriptor() ([]byte, []int) {
-	return file_rewrite_proto_rawDescGZIP(), []int{2}
+	return file_rewrite_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RewriteSource) GetStripe() *Stripe {
@@ -261,6 +336,13 @@ func (x *RewriteSource) GetMissingFragments() uint32 {
 	return 0
 }
 
+func (x *RewriteSource) GetSupplement() *RewriteSource {
+	if x != nil {
+		return x.Supplement
+	}
+	return nil
+}
+
 // HashRangesRequest makes a storage server read ranges from source.
 type HashRangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -272,7 +354,7 @@ type HashRangesRequest struct {
 
 func (x *HashRangesRequest) Reset() {
 	*x = HashRangesRequest{}
-	mi := &file_rewrite_proto_msgTypes[3]
+	mi := &file_rewrite_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +366,7 @@ func (x *HashRangesRequest) String() string {
 func (*HashRangesRequest) ProtoMessage() {}
 
 func (x *HashRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rewrite_proto_msgTypes[3]
+	mi := &file_rewrite_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +379,7 @@ func (x *HashRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangesRequest.ProtoReflect.Descriptor instead.
 func (*HashRangesRequest) Descriptor() ([]byte, []int) {
-	return file_rewrite_proto_rawDescGZIP(), []int{3}
+	return file_rewrite_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HashRangesRequest) GetSource() *RewriteSource {
@@ -323,7 +405,7 @@ type HashRangesResponse struct {
 
 func (x *HashRangesResponse) Reset() {
 	*x = HashRangesResponse{}
-	mi := &file_rewrite_proto_msgTypes[4]
+	mi := &file_rewrite_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +417,7 @@ func (x *HashRangesResponse) String() string {
 func (*HashRangesResponse) ProtoMessage() {}
 
 func (x *HashRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rewrite_proto_msgTypes[4]
+	mi := &file_rewrite_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +430,7 @@ func (x *HashRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangesResponse.ProtoReflect.Descriptor instead.
 func (*HashRangesResponse) Descriptor() ([]byte, []int) {
-	return file_rewrite_proto_rawDescGZIP(), []int{4}
+	return file_rewrite_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HashRangesResponse) GetPayloadSha256() []byte {
@@ -370,7 +452,7 @@ type StageRewriteRequest struct {
 
 func (x *StageRewriteRequest) Reset() {
 	*x = StageRewriteRequest{}
-	mi := &file_rewrite_proto_msgTypes[5]
+	mi := &file_rewrite_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +464,7 @@ func (x *StageRewriteRequest) String() string {
 func (*StageRewriteRequest) ProtoMessage() {}
 
 func (x *StageRewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rewrite_proto_msgTypes[5]
+	mi := &file_rewrite_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +477,7 @@ func (x *StageRewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRewriteRequest.ProtoReflect.Descriptor instead.
 func (*StageRewriteRequest) Descriptor() ([]byte, []int) {
-	return file_rewrite_proto_rawDescGZIP(), []int{5}
+	return file_rewrite_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageRewriteRequest) GetSource() *RewriteSource {
@@ -413,18 +495,20 @@ func (x *StageRewriteRequest) GetHeader() *StripeHeader {
 }
 
 // CheckRewriteRequest makes a storage server read every fragment of stripe. It fails unless each is the one that
-// header describes.
+// header describes. The reply is stripe with the checksums of missing_fragments, or empty from v0.5.0.
 type CheckRewriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stripe        *Stripe                `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	Header        *StripeHeader          `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stripe *Stripe                `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	Header *StripeHeader          `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	// As in RewriteSource.
+	MissingFragments uint32 `protobuf:"varint,3,opt,name=missing_fragments,json=missingFragments,proto3" json:"missing_fragments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckRewriteRequest) Reset() {
 	*x = CheckRewriteRequest{}
-	mi := &file_rewrite_proto_msgTypes[6]
+	mi := &file_rewrite_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +520,7 @@ func (x *CheckRewriteRequest) String() string {
 func (*CheckRewriteRequest) ProtoMessage() {}
 
 func (x *CheckRewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rewrite_proto_msgTypes[6]
+	mi := &file_rewrite_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +533,7 @@ func (x *CheckRewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRewriteRequest.ProtoReflect.Descriptor instead.
 func (*CheckRewriteRequest) Descriptor() ([]byte, []int) {
-	return file_rewrite_proto_rawDescGZIP(), []int{6}
+	return file_rewrite_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckRewriteRequest) GetStripe() *Stripe {
@@ -466,6 +550,13 @@ func (x *CheckRewriteRequest) GetHeader() *StripeHeader {
 	return nil
 }
 
+func (x *CheckRewriteRequest) GetMissingFragments() uint32 {
+	if x != nil {
+		return x.MissingFragments
+	}
+	return 0
+}
+
 var File_rewrite_proto protoreflect.FileDescriptor
 
 const file_rewrite_proto_rawDesc = "" +
@@ -476,7 +567,12 @@ const file_rewrite_proto_rawDesc = "" +
 	"\x13expected_attempt_id\x18\x02 \x01(\fR\x11expectedAttemptId\x12'\n" +
 	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x16\n" +
 	"\x06ranges\x18\x04 \x03(\rR\x06ranges\x12/\n" +
-	"\x14may_drop_live_ranges\x18\x05 \x01(\bR\x11mayDropLiveRanges\"\xe9\x01\n" +
+	"\x14may_drop_live_ranges\x18\x05 \x01(\bR\x11mayDropLiveRanges\"\x94\x01\n" +
+	"\vAdoptStripe\x12+\n" +
+	"\bexpected\x18\x01 \x01(\v2\x0f.cpstore.StripeR\bexpected\x12'\n" +
+	"\x06stripe\x18\x02 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x17\n" +
+	"\apack_id\x18\x03 \x01(\fR\x06packId\x12\x16\n" +
+	"\x06ranges\x18\x04 \x03(\rR\x06ranges\"\xe9\x01\n" +
 	"\fStripeHeader\x12\x17\n" +
 	"\apack_id\x18\x01 \x01(\fR\x06packId\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\x12\x1d\n" +
@@ -484,12 +580,15 @@ const file_rewrite_proto_rawDesc = "" +
 	"attempt_id\x18\x03 \x01(\fR\tattemptId\x12.\n" +
 	"\x13data_fragment_count\x18\x04 \x01(\rR\x11dataFragmentCount\x122\n" +
 	"\x15parity_fragment_count\x18\x05 \x01(\rR\x13parityFragmentCount\x12%\n" +
-	"\x0epayload_sha256\x18\x06 \x01(\fR\rpayloadSha256\"\xa4\x01\n" +
+	"\x0epayload_sha256\x18\x06 \x01(\fR\rpayloadSha256\"\xdc\x01\n" +
 	"\rRewriteSource\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\x12%\n" +
 	"\x0epayload_sha256\x18\x03 \x01(\fR\rpayloadSha256\x12+\n" +
-	"\x11missing_fragments\x18\x04 \x01(\rR\x10missingFragments\"[\n" +
+	"\x11missing_fragments\x18\x04 \x01(\rR\x10missingFragments\x126\n" +
+	"\n" +
+	"supplement\x18\x05 \x01(\v2\x16.cpstore.RewriteSourceR\n" +
+	"supplement\"[\n" +
 	"\x11HashRangesRequest\x12.\n" +
 	"\x06source\x18\x01 \x01(\v2\x16.cpstore.RewriteSourceR\x06source\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\";\n" +
@@ -497,10 +596,11 @@ const file_rewrite_proto_rawDesc = "" +
 	"\x0epayload_sha256\x18\x01 \x01(\fR\rpayloadSha256\"t\n" +
 	"\x13StageRewriteRequest\x12.\n" +
 	"\x06source\x18\x01 \x01(\v2\x16.cpstore.RewriteSourceR\x06source\x12-\n" +
-	"\x06header\x18\x02 \x01(\v2\x15.cpstore.StripeHeaderR\x06header\"m\n" +
+	"\x06header\x18\x02 \x01(\v2\x15.cpstore.StripeHeaderR\x06header\"\x9a\x01\n" +
 	"\x13CheckRewriteRequest\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12-\n" +
-	"\x06header\x18\x02 \x01(\v2\x15.cpstore.StripeHeaderR\x06headerB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x06header\x18\x02 \x01(\v2\x15.cpstore.StripeHeaderR\x06header\x12+\n" +
+	"\x11missing_fragments\x18\x03 \x01(\rR\x10missingFragmentsB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_rewrite_proto_rawDescOnce sync.Once
@@ -514,30 +614,34 @@ func file_rewrite_proto_rawDescGZIP() []byte {
 	return file_rewrite_proto_rawDescData
 }
 
-var file_rewrite_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_rewrite_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_rewrite_proto_goTypes = []any{
 	(*ReplaceStripe)(nil),       // 0: cpstore.ReplaceStripe
-	(*StripeHeader)(nil),        // 1: cpstore.StripeHeader
-	(*RewriteSource)(nil),       // 2: cpstore.RewriteSource
-	(*HashRangesRequest)(nil),   // 3: cpstore.HashRangesRequest
-	(*HashRangesResponse)(nil),  // 4: cpstore.HashRangesResponse
-	(*StageRewriteRequest)(nil), // 5: cpstore.StageRewriteRequest
-	(*CheckRewriteRequest)(nil), // 6: cpstore.CheckRewriteRequest
-	(*Stripe)(nil),              // 7: cpstore.Stripe
+	(*AdoptStripe)(nil),         // 1: cpstore.AdoptStripe
+	(*StripeHeader)(nil),        // 2: cpstore.StripeHeader
+	(*RewriteSource)(nil),       // 3: cpstore.RewriteSource
+	(*HashRangesRequest)(nil),   // 4: cpstore.HashRangesRequest
+	(*HashRangesResponse)(nil),  // 5: cpstore.HashRangesResponse
+	(*StageRewriteRequest)(nil), // 6: cpstore.StageRewriteRequest
+	(*CheckRewriteRequest)(nil), // 7: cpstore.CheckRewriteRequest
+	(*Stripe)(nil),              // 8: cpstore.Stripe
 }
 var file_rewrite_proto_depIdxs = []int32{
-	7, // 0: cpstore.ReplaceStripe.stripe:type_name -> cpstore.Stripe
-	7, // 1: cpstore.RewriteSource.stripe:type_name -> cpstore.Stripe
-	2, // 2: cpstore.HashRangesRequest.source:type_name -> cpstore.RewriteSource
-	2, // 3: cpstore.StageRewriteRequest.source:type_name -> cpstore.RewriteSource
-	1, // 4: cpstore.StageRewriteRequest.header:type_name -> cpstore.StripeHeader
-	7, // 5: cpstore.CheckRewriteRequest.stripe:type_name -> cpstore.Stripe
-	1, // 6: cpstore.CheckRewriteRequest.header:type_name -> cpstore.StripeHeader
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8,  // 0: cpstore.ReplaceStripe.stripe:type_name -> cpstore.Stripe
+	8,  // 1: cpstore.AdoptStripe.expected:type_name -> cpstore.Stripe
+	8,  // 2: cpstore.AdoptStripe.stripe:type_name -> cpstore.Stripe
+	8,  // 3: cpstore.RewriteSource.stripe:type_name -> cpstore.Stripe
+	3,  // 4: cpstore.RewriteSource.supplement:type_name -> cpstore.RewriteSource
+	3,  // 5: cpstore.HashRangesRequest.source:type_name -> cpstore.RewriteSource
+	3,  // 6: cpstore.StageRewriteRequest.source:type_name -> cpstore.RewriteSource
+	2,  // 7: cpstore.StageRewriteRequest.header:type_name -> cpstore.StripeHeader
+	8,  // 8: cpstore.CheckRewriteRequest.stripe:type_name -> cpstore.Stripe
+	2,  // 9: cpstore.CheckRewriteRequest.header:type_name -> cpstore.StripeHeader
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_rewrite_proto_init() }
@@ -552,7 +656,7 @@ func file_rewrite_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rewrite_proto_rawDesc), len(file_rewrite_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,6 +100,7 @@ type Command struct {
 	//	*Command_RecordAudits
 	//	*Command_RecordBackup
 	//	*Command_ReplaceStripe
+	//	*Command_AdoptStripe
 	//	*Command_MarkStripes
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -602,6 +603,15 @@ func (x *Command) GetReplaceStripe() *ReplaceStripe {
 	return nil
 }
 
+func (x *Command) GetAdoptStripe() *AdoptStripe {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdoptStripe); ok {
+			return x.AdoptStripe
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMarkStripes() *MarkStripes {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_MarkStripes); ok {
@@ -769,6 +779,10 @@ type Command_ReplaceStripe struct {
 	ReplaceStripe *ReplaceStripe `protobuf:"bytes,500,opt,name=replace_stripe,json=replaceStripe,proto3,oneof"`
 }
 
+type Command_AdoptStripe struct {
+	AdoptStripe *AdoptStripe `protobuf:"bytes,501,opt,name=adopt_stripe,json=adoptStripe,proto3,oneof"`
+}
+
 type Command_MarkStripes struct {
 	MarkStripes *MarkStripes `protobuf:"bytes,701,opt,name=mark_stripes,json=markStripes,proto3,oneof"`
 }
@@ -846,6 +860,8 @@ func (*Command_RecordAudits) isCommand_Operation() {}
 func (*Command_RecordBackup) isCommand_Operation() {}
 
 func (*Command_ReplaceStripe) isCommand_Operation() {}
+
+func (*Command_AdoptStripe) isCommand_Operation() {}
 
 func (*Command_MarkStripes) isCommand_Operation() {}
 
@@ -2288,7 +2304,9 @@ type Tick struct {
 	// From Revision3: time between the proposal and the application of the previous tick, which elapsed_ms omits.
 	CommitMs uint64 `protobuf:"varint,7,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
 	// From Revision4: if the next command is a tick too, its elapsed_ms has a higher cap.
-	AllowsIdling  bool `protobuf:"varint,710,opt,name=allows_idling,json=allowsIdling,proto3" json:"allows_idling,omitempty"`
+	AllowsIdling bool `protobuf:"varint,710,opt,name=allows_idling,json=allowsIdling,proto3" json:"allows_idling,omitempty"`
+	// From Revision5: the ID horizon stays, since an adoption may yet accept the attempts of lost entries.
+	HoldsHorizon  bool `protobuf:"varint,711,opt,name=holds_horizon,json=holdsHorizon,proto3" json:"holds_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2375,6 +2393,13 @@ func (x *Tick) GetCommitMs() uint64 {
 func (x *Tick) GetAllowsIdling() bool {
 	if x != nil {
 		return x.AllowsIdling
+	}
+	return false
+}
+
+func (x *Tick) GetHoldsHorizon() bool {
+	if x != nil {
+		return x.HoldsHorizon
 	}
 	return false
 }
@@ -3056,7 +3081,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\x1a\vzones.proto\"\xd7\x17\n" +
+	"span.proto\x1a\vzones.proto\"\x93\x18\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -3126,6 +3151,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
 	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackup\x12@\n" +
 	"\x0ereplace_stripe\x18\xf4\x03 \x01(\v2\x16.cpstore.ReplaceStripeH\x00R\rreplaceStripe\x12:\n" +
+	"\fadopt_stripe\x18\xf5\x03 \x01(\v2\x14.cpstore.AdoptStripeH\x00R\vadoptStripe\x12:\n" +
 	"\fmark_stripes\x18\xbd\x05 \x01(\v2\x14.cpstore.MarkStripesH\x00R\vmarkStripesB\v\n" +
 	"\toperation\"\xa9\x01\n" +
 	"\n" +
@@ -3242,7 +3268,7 @@ const file_shard_proto_rawDesc = "" +
 	"\fUnsealBucket\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xc2\x02\n" +
+	"generation\"\xe8\x02\n" +
 	"\x04Tick\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x12\x1d\n" +
 	"\n" +
@@ -3252,7 +3278,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x14multipart_timeout_ms\x18\x05 \x01(\x04R\x12multipartTimeoutMs\x121\n" +
 	"\x15write_id_retention_ms\x18\x06 \x01(\x04R\x12writeIdRetentionMs\x12\x1b\n" +
 	"\tcommit_ms\x18\a \x01(\x04R\bcommitMs\x12$\n" +
-	"\rallows_idling\x18\xc6\x05 \x01(\bR\fallowsIdling\"\xbe\x01\n" +
+	"\rallows_idling\x18\xc6\x05 \x01(\bR\fallowsIdling\x12$\n" +
+	"\rholds_horizon\x18\xc7\x05 \x01(\bR\fholdsHorizon\"\xbe\x01\n" +
 	"\n" +
 	"FenceDisks\x12*\n" +
 	"\x11draining_disk_ids\x18\x01 \x03(\rR\x0fdrainingDiskIds\x12(\n" +
@@ -3374,24 +3401,25 @@ var file_shard_proto_goTypes = []any{
 	(*RenewRunUpload)(nil),     // 44: cpstore.RenewRunUpload
 	(*AbortRunUpload)(nil),     // 45: cpstore.AbortRunUpload
 	(*ReplaceStripe)(nil),      // 46: cpstore.ReplaceStripe
-	(*MarkStripes)(nil),        // 47: cpstore.MarkStripes
-	(*DirectorySet)(nil),       // 48: cpstore.DirectorySet
-	(ManifestWait)(0),          // 49: cpstore.ManifestWait
-	(*Error)(nil),              // 50: cpstore.Error
-	(*Outcome)(nil),            // 51: cpstore.Outcome
-	(*FenceResult)(nil),        // 52: cpstore.FenceResult
-	(*MemberResult)(nil),       // 53: cpstore.MemberResult
-	(*Write)(nil),              // 54: cpstore.Write
-	(*Condition)(nil),          // 55: cpstore.Condition
-	(*Object)(nil),             // 56: cpstore.Object
-	(*Stripe)(nil),             // 57: cpstore.Stripe
-	(*Part)(nil),               // 58: cpstore.Part
-	(*Span)(nil),               // 59: cpstore.Span
-	(*Upload)(nil),             // 60: cpstore.Upload
-	(*GuardedLookup)(nil),      // 61: cpstore.GuardedLookup
-	(*LocatedSpan)(nil),        // 62: cpstore.LocatedSpan
-	(*LookupRoute)(nil),        // 63: cpstore.LookupRoute
-	(*LeadershipClaim)(nil),    // 64: cpstore.LeadershipClaim
+	(*AdoptStripe)(nil),        // 47: cpstore.AdoptStripe
+	(*MarkStripes)(nil),        // 48: cpstore.MarkStripes
+	(*DirectorySet)(nil),       // 49: cpstore.DirectorySet
+	(ManifestWait)(0),          // 50: cpstore.ManifestWait
+	(*Error)(nil),              // 51: cpstore.Error
+	(*Outcome)(nil),            // 52: cpstore.Outcome
+	(*FenceResult)(nil),        // 53: cpstore.FenceResult
+	(*MemberResult)(nil),       // 54: cpstore.MemberResult
+	(*Write)(nil),              // 55: cpstore.Write
+	(*Condition)(nil),          // 56: cpstore.Condition
+	(*Object)(nil),             // 57: cpstore.Object
+	(*Stripe)(nil),             // 58: cpstore.Stripe
+	(*Part)(nil),               // 59: cpstore.Part
+	(*Span)(nil),               // 60: cpstore.Span
+	(*Upload)(nil),             // 61: cpstore.Upload
+	(*GuardedLookup)(nil),      // 62: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 63: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 64: cpstore.LookupRoute
+	(*LeadershipClaim)(nil),    // 65: cpstore.LeadershipClaim
 }
 var file_shard_proto_depIdxs = []int32{
 	4,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -3435,44 +3463,45 @@ var file_shard_proto_depIdxs = []int32{
 	27, // 38: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
 	3,  // 39: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
 	46, // 40: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
-	47, // 41: cpstore.Command.mark_stripes:type_name -> cpstore.MarkStripes
-	48, // 42: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	49, // 43: cpstore.RenewVersion.manifest_wait:type_name -> cpstore.ManifestWait
-	50, // 44: cpstore.CommandResult.error:type_name -> cpstore.Error
-	51, // 45: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	30, // 46: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	52, // 47: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	53, // 48: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
-	54, // 49: cpstore.Commit.write:type_name -> cpstore.Write
-	55, // 50: cpstore.Commit.condition:type_name -> cpstore.Condition
-	56, // 51: cpstore.Commit.object:type_name -> cpstore.Object
-	57, // 52: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	58, // 53: cpstore.Commit.parts:type_name -> cpstore.Part
-	7,  // 54: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	59, // 55: cpstore.Commit.span:type_name -> cpstore.Span
-	54, // 56: cpstore.Delete.write:type_name -> cpstore.Write
-	55, // 57: cpstore.Delete.condition:type_name -> cpstore.Condition
-	54, // 58: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	60, // 59: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	57, // 60: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	59, // 61: cpstore.AttachAttempt.span:type_name -> cpstore.Span
-	58, // 62: cpstore.FinishPart.part:type_name -> cpstore.Part
-	54, // 63: cpstore.SetTags.write:type_name -> cpstore.Write
-	57, // 64: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	28, // 65: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	61, // 66: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	32, // 67: cpstore.LookupRequest.caller:type_name -> cpstore.Caller
-	56, // 68: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	57, // 69: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	62, // 70: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	58, // 71: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	63, // 72: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	64, // 73: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	47, // 41: cpstore.Command.adopt_stripe:type_name -> cpstore.AdoptStripe
+	48, // 42: cpstore.Command.mark_stripes:type_name -> cpstore.MarkStripes
+	49, // 43: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	50, // 44: cpstore.RenewVersion.manifest_wait:type_name -> cpstore.ManifestWait
+	51, // 45: cpstore.CommandResult.error:type_name -> cpstore.Error
+	52, // 46: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	30, // 47: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	53, // 48: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	54, // 49: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
+	55, // 50: cpstore.Commit.write:type_name -> cpstore.Write
+	56, // 51: cpstore.Commit.condition:type_name -> cpstore.Condition
+	57, // 52: cpstore.Commit.object:type_name -> cpstore.Object
+	58, // 53: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	59, // 54: cpstore.Commit.parts:type_name -> cpstore.Part
+	7,  // 55: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	60, // 56: cpstore.Commit.span:type_name -> cpstore.Span
+	55, // 57: cpstore.Delete.write:type_name -> cpstore.Write
+	56, // 58: cpstore.Delete.condition:type_name -> cpstore.Condition
+	55, // 59: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	61, // 60: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	58, // 61: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	60, // 62: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	59, // 63: cpstore.FinishPart.part:type_name -> cpstore.Part
+	55, // 64: cpstore.SetTags.write:type_name -> cpstore.Write
+	58, // 65: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	28, // 66: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	62, // 67: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	32, // 68: cpstore.LookupRequest.caller:type_name -> cpstore.Caller
+	57, // 69: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	58, // 70: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	63, // 71: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	59, // 72: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	64, // 73: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	65, // 74: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3528,6 +3557,7 @@ func file_shard_proto_init() {
 		(*Command_RecordAudits)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_ReplaceStripe)(nil),
+		(*Command_AdoptStripe)(nil),
 		(*Command_MarkStripes)(nil),
 	}
 	type x struct{}

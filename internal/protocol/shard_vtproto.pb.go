@@ -390,6 +390,15 @@ func (m *Command_ReplaceStripe) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_AdoptStripe) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_AdoptStripe)(nil)
+	}
+	r := new(Command_AdoptStripe)
+	r.AdoptStripe = m.AdoptStripe.CloneVT()
+	return r
+}
+
 func (m *Command_MarkStripes) CloneVT() isCommand_Operation {
 	if m == nil {
 		return (*Command_MarkStripes)(nil)
@@ -908,6 +917,7 @@ func (m *Tick) CloneVT() *Tick {
 	r.WriteIdRetentionMs = m.WriteIdRetentionMs
 	r.CommitMs = m.CommitMs
 	r.AllowsIdling = m.AllowsIdling
+	r.HoldsHorizon = m.HoldsHorizon
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2153,6 +2163,31 @@ func (this *Command_ReplaceStripe) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_AdoptStripe) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_AdoptStripe)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AdoptStripe, that.AdoptStripe; p != q {
+		if p == nil {
+			p = &AdoptStripe{}
+		}
+		if q == nil {
+			q = &AdoptStripe{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_MarkStripes) EqualVT(thatIface isCommand_Operation) bool {
 	that, ok := thatIface.(*Command_MarkStripes)
 	if !ok {
@@ -2816,6 +2851,9 @@ func (this *Tick) EqualVT(that *Tick) bool {
 		return false
 	}
 	if this.AllowsIdling != that.AllowsIdling {
+		return false
+	}
+	if this.HoldsHorizon != that.HoldsHorizon {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4146,6 +4184,27 @@ func (m *Command_ReplaceStripe) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_AdoptStripe) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AdoptStripe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AdoptStripe != nil {
+		size, err := m.AdoptStripe.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xaa
 	}
 	return len(dAtA) - i, nil
 }
@@ -5533,6 +5592,18 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldsHorizon {
+		i--
+		if m.HoldsHorizon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.AllowsIdling {
 		i--
 		if m.AllowsIdling {
@@ -6816,6 +6887,18 @@ func (m *Command_ReplaceStripe) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_AdoptStripe) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AdoptStripe != nil {
+		l = m.AdoptStripe.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Command_MarkStripes) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7345,6 +7428,9 @@ func (m *Tick) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitMs))
 	}
 	if m.AllowsIdling {
+		n += 3
+	}
+	if m.HoldsHorizon {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9552,6 +9638,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_ReplaceStripe{ReplaceStripe: v}
+			}
+			iNdEx = postIndex
+		case 501:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptStripe", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_AdoptStripe); ok {
+				if err := oneof.AdoptStripe.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AdoptStripe{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_AdoptStripe{AdoptStripe: v}
 			}
 			iNdEx = postIndex
 		case 700:
@@ -13055,6 +13182,26 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsIdling = bool(v != 0)
+		case 711:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsHorizon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsHorizon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

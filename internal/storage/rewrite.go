@@ -76,7 +76,7 @@ func (r *rewriter) stageRewrite(ctx context.Context, request *protocol.StageRewr
 }
 
 func (r *rewriter) checkRewrite(ctx context.Context, request *protocol.CheckRewriteRequest) (rpc.Message, error) {
-	return nil, r.transfer.CheckRewrite(ctx, request.Stripe, request.Header)
+	return r.transfer.CheckRewrite(ctx, request)
 }
 
 // checkHeaderAuthority refuses a fragment with a stripe header, or of a size that needs one, unless a rewrite or a

@@ -241,6 +241,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`recover` kept refusing after a silent witness had returned](recover-refuses-after-witness-returns.md)
 - [The map of a failed `recover` later replaced the live map](abandoned-recover-reverts-map.md)
 - [An aborted write appeared after a recovery](aborted-write-appears.md)
+- [An adoption dropped a live file whose servers were only stopped](adoption-drops-file-of-stopped-servers.md)
+- [A recovery waited for work that it had suspended](adoption-needs-free-space.md)
 - [An adoption preferred a stripe of an omitted history, and lost a live file](adoption-prefers-omitted-history.md)
 - [`status --wait` ignored a drain while a recovery was unconfirmed](check-ignores-drain-before-confirmation.md)
 - [A run of `recover` acted on an outdated survey](concurrent-recover-deletes-shards.md)

@@ -12,6 +12,8 @@ The newest stripe belongs to the latest history, since an attempt's time is neve
 
 **Limits.** That order rests on the median clock of a recovery. The search must find a fragment of the newer stripe.
 
+That order [has since been replaced](adoption-drops-file-of-stopped-servers.md) by a merge.
+
 **Rejected.** Always the newest stripe: it drops files whose deletes were lost, although an older stripe has them.
 The union of several stripes needs no clock, but a rewrite with several sources.
 

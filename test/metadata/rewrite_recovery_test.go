@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -93,6 +94,115 @@ func TestRecoveryDropsNoFileWhileTheOldStripeMayReturn(t *testing.T) {
 		require.NoError(t, f.confirmRecovery(false))
 		f.waitForFragmentCount(6)
 		f.contents[resurrectedKey] = resurrected
+		f.requireContents()
+	})
+}
+
+// stopHoldersOfReplacedStripe deletes all files of the pack but the last. It returns four stopped servers that have
+// missed the deletion of the first stripe, and none of which has a fragment of the second.
+func (f *fixture) stopHoldersOfReplacedStripe() (holders []*simcluster.Node) {
+	survivorKey := formatPackedKey(packedFileCount - 1)
+	names := f.listStripeNodes(survivorKey)
+	for _, name := range names[:4] {
+		holders = append(holders, f.GetNode(name))
+		fileSystem := f.GetNode(name).GetFileSystem()
+		fileSystem.SetCapacity(fileSystem.GetAllocatedBytes("/") + 1<<20)
+	}
+	powerOffNodes(holders[:2])
+	f.deletePackedFiles(0, packedFileCount-1)
+	for len(f.listStripeNodes(survivorKey)) == len(names) {
+		time.Sleep(time.Second)
+	}
+	powerOffNodes(holders[2:])
+	return holders
+}
+
+// Only a copy could restore the dropped files, so the adoption must wait for servers that are merely silent.
+func TestRecoveryOnFullDisksDropsNoFileWhileTheOldStripeMayReturn(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureOnePack(options)
+		options.StorageCount = 12
+	}
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+		f.publishPack()
+		backup, contents := f.copyMetadata(), maps.Clone(f.contents)
+		holders := f.stopHoldersOfReplacedStripe()
+		f.setFreeStorageBytes(1 << 20)
+		f.restoreMetadata(backup)
+		time.Sleep(time.Minute)
+		f.startNodes(holders...)
+		f.contents = contents
+		f.finishRecovery(nil)
+	})
+}
+
+func TestDroppedFilesReturnWithDrainingServers(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureOnePack(options)
+		options.StorageCount = 12
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.publishPack()
+		backup, contents := f.copyMetadata(), maps.Clone(f.contents)
+		holders := f.stopHoldersOfReplacedStripe()
+		f.restoreMetadata(backup)
+		for _, holder := range holders {
+			f.drainByForce(holder)
+		}
+		time.Sleep(time.Minute)
+		f.requireContents()
+		require.EqualValues(t, packedFileCount-1, f.runClusterCheck().UnreadableObjectCount)
+
+		f.startNodes(holders...)
+		f.contents = contents
+		f.finishRecovery(nil)
+		f.waitForHealthyStatus()
+		f.requireContents()
+	})
+}
+
+// The first search finds only a stripe of the history that an earlier recovery omitted.
+func TestAdoptionMergesStripeOfServersThatStartLater(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureOnePack(options)
+		options.StorageCount = 14
+	}
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+		f.publishPack()
+		backup, contents := f.copyMetadata(), maps.Clone(f.contents)
+		firstKey, lastKey := formatPackedKey(0), formatPackedKey(packedFileCount-1)
+		// A rewrite then avoids the servers of the first stripe, for which an adoption would wait.
+		firstNames := f.listStripeNodes(firstKey)
+		for _, name := range firstNames {
+			fileSystem := f.GetNode(name).GetFileSystem()
+			fileSystem.SetCapacity(fileSystem.GetAllocatedBytes("/") + 1<<20)
+		}
+		f.deletePackedFiles(1, packedFileCount)
+		for slices.Equal(f.listStripeNodes(firstKey), firstNames) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		holder := f.GetNode(f.listStripeNodes(firstKey)[0])
+		holder.PowerOff()
+		f.restoreMetadata(backup)
+		f.waitForConfirmation()
+
+		backup, f.contents = f.copyMetadata(), maps.Clone(contents)
+		f.deletePackedFiles(0, packedFileCount-1)
+		time.Sleep(2 * compactionTime)
+		var lateServers []*simcluster.Node
+		for _, name := range f.listStripeNodes(lastKey) {
+			lateServers = append(lateServers, f.GetNode(name))
+		}
+		powerOffNodes(slices.Concat(f.listMetadataNodes(), lateServers))
+		f.startNodes(holder)
+		f.restoreMetadata(backup)
+		time.Sleep(time.Minute)
+		f.contents = map[string][]byte{firstKey: contents[firstKey]}
+		f.requireContents()
+
+		f.startNodes(lateServers...)
+		time.Sleep(time.Minute)
+		f.contents[lastKey] = contents[lastKey]
 		f.requireContents()
 	})
 }

@@ -8,14 +8,17 @@ import (
 )
 
 // listPlacementProblems names the fragments and replicas that have yet to move to other failure domains.
-func (s *Status) listPlacementProblems() (problems []string) {
+// It omits those that wait for suspended work.
+func (s *Status) listPlacementProblems(suspended suspendedWork) (problems []string) {
 	view := clustermap.New(s.Details.Map)
-	problems = describeRelabeling(view)
+	if !suspended.copying {
+		problems = describeRelabeling(view)
+	}
 	if s.Redundancy.IsChangingReplicaCount {
 		problems = append(problems, s.Redundancy.describeReplicaChange())
 	}
 	unspread := s.Survival.describeUnspreadStripes()
-	if unspread != "" {
+	if (unspread != "") && !suspended.spreading {
 		problems = append(problems, unspread)
 	}
 	groupCount := countConcentratedGroups(view)

@@ -53,23 +53,19 @@ func WaitUntilHealthy(ctx context.Context, router *routing.Router) (*Status, err
 	}
 }
 
-// ListProblems describes what keeps WaitUntilHealthy from returning.
+// ListProblems describes what keeps WaitUntilHealthy from returning. That check precedes the confirmation of a
+// recovery, so it omits what only a suspended activity can resolve.
 func (s *Status) ListProblems() (problems []string) {
 	addCount := func(description string, count uint64) {
 		if count > 0 {
 			problems = append(problems, fmt.Sprintf("%d %s", count, description))
 		}
 	}
-	// The check precedes the confirmation of a recovery, and no drain of a disk finishes before that.
-	// Until then, the check waits only for the copying.
-	awaitsDrains := s.UnconfirmedRecoveryShardCount == 0
-	for _, drain := range s.Drains {
-		if !awaitsDrains && !drain.IsFinished && !drain.awaitsConfirmation {
-			problems = append(problems, drain.FormatTarget()+" is draining")
-		}
-	}
+	view := clustermap.New(s.Details.Map)
+	suspended := s.findSuspendedWork(view)
+	problems = s.listCopyingDrains(suspended)
 	for _, node := range s.Nodes {
-		if (node.State == "draining") && !awaitsDrains {
+		if (node.State == "draining") && suspended.drainCompletion {
 			continue
 		}
 		if node.State != "active" {
@@ -93,9 +89,9 @@ func (s *Status) ListProblems() (problems []string) {
 			}
 		}
 	}
-	problems = append(problems, s.listPlacementProblems()...)
+	problems = append(problems, s.listPlacementProblems(suspended)...)
 	refusal := s.DescribePutRefusal()
-	if refusal != "" {
+	if (refusal != "") && !suspended.puts {
 		problems = append(problems, refusal)
 	}
 	if s.HasUncheckedRuns {
@@ -110,19 +106,31 @@ func (s *Status) ListProblems() (problems []string) {
 		}
 	}
 	problems = append(problems, s.DescribeSwappedDisks()...)
-	if s.Details.GetIsWitnessGroupChanging() {
+	if s.Details.GetIsWitnessGroupChanging() && !suspended.witnessChange {
 		problems = append(problems, "the witness group is changing")
 	}
 	// A lost disk matters only until its stripes are rebuilt, and those count as degraded.
 	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount-s.lostOfflineDiskCount))
-	if awaitsDrains {
+	if !suspended.drainCompletion {
 		addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
 	}
 	addCount("under-replicated groups", uint64(s.UnderReplicatedShardCount))
 	addCount("groups without a leader", uint64(s.LeaderlessShardCount))
 	addCount("shards whose stripes are not yet counted", uint64(s.UncountedShardCount))
-	addCount("degraded stripes", s.DegradedStripeCount)
+	if !suspended.repair {
+		addCount("degraded stripes", s.DegradedStripeCount)
+	}
 	addCount("unreadable stripes", s.UnreadableStripeCount)
+	return problems
+}
+
+// listCopyingDrains names the drains that can progress although none can finish.
+func (s *Status) listCopyingDrains(suspended suspendedWork) (problems []string) {
+	for _, drain := range s.Drains {
+		if suspended.drainCompletion && !suspended.copying && !drain.IsFinished && !drain.awaitsConfirmation {
+			problems = append(problems, drain.FormatTarget()+" is draining")
+		}
+	}
 	return problems
 }
 

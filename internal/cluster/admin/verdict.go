@@ -195,7 +195,7 @@ func (s *Status) listWarnings() (warnings []string) {
 	addWarningIf(s.UncountedShardCount > 0, "%d of %d shards have not yet counted their stripes",
 		s.UncountedShardCount, s.ShardCount)
 	addWarningIf(s.UnconfirmedRecoveryShardCount > 0, "%s", s.DescribeRecovery())
-	warnings = append(warnings, s.listPlacementProblems()...)
+	warnings = append(warnings, s.listPlacementProblems(suspendedWork{})...)
 	warnings = append(warnings, s.Witnesses.Problems...)
 	for _, divergence := range s.Divergences {
 		warnings = append(warnings, divergence.String())

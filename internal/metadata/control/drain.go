@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -214,12 +215,10 @@ func (d *draft) finishDrains(reports map[protocol.ShardID]*protocol.GroupReport)
 			}
 		}
 	}
-	// A better copy, from which the recovery can be repeated, may reference fragments that these shards do not.
-	mayRecoverAgain := slices.ContainsFunc(d.Groups, (*protocol.Group).HasUnconfirmedRecovery)
 	isDrained := func(disk *protocol.Disk) bool {
 		return (disk.State == stateDraining) && (drainedShardCounts[disk.Id] == d.Settings.ShardCount)
 	}
-	if !mayRecoverAgain {
+	if !clustermap.ActivityDrainCompletion.IsSuspendedAnywhere(d.Groups) {
 		d.updateSelectedDisks(isDrained, func(disk *protocol.Disk) { disk.State = stateRemoved })
 	}
 	for _, node := range d.Nodes {

@@ -198,7 +198,17 @@ func (d *draft) confirmRecovery(request *protocol.ConfirmRecoveryRequest) error 
 		if group.HasUnconfirmedRecovery() && group.Recovery.Epoch <= request.KnownEpoch {
 			group.Recovery.IsConfirmed = true
 			group.Recovery.TermStarts = nil
+			d.repeatCensus()
 		}
 	}
 	return nil
+}
+
+// repeatCensus makes the shards count their codings again, since they may have adopted stripes after their census.
+func (d *draft) repeatCensus() {
+	stored := d.Settings.GetStoredCodings()
+	if stored.GetFenceEpoch() != 0 {
+		stored.IsCounted = false
+		stored.FenceEpoch = d.Epoch
+	}
 }

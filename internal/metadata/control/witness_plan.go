@@ -115,12 +115,12 @@ func (d *draft) areReplicasCaughtUp(observed *observation, epoch uint64) bool {
 		isBehind := func(replica *protocol.Replica) bool {
 			return !slices.Contains(observed.groupReports[group.Id].GetHealthyVoterIds(), replica.Id)
 		}
-		// A replica that an unconfirmed recovery has replaced may yet be the source of another.
-		if (leaderEpoch < epoch) || slices.ContainsFunc(group.Replicas, isBehind) || group.HasUnconfirmedRecovery() {
+		if (leaderEpoch < epoch) || slices.ContainsFunc(group.Replicas, isBehind) {
 			return false
 		}
 	}
-	return true
+	// A replica that an unconfirmed recovery has replaced may yet be the source of another.
+	return !clustermap.ActivityWitnessAbandonment.IsSuspendedAnywhere(d.Groups)
 }
 
 // listUpgradedStorageServers returns all storage servers, unless one of an earlier release is up or most are unusable.

@@ -20,23 +20,60 @@ type adoption struct {
 }
 
 // adoptFragments adopts each verified candidate in place if the shard accepts that, and otherwise copies it.
-func (l *leader) adoptFragments(attemptID protocol.AttemptID, candidates []movedFragment) error {
+func (l *leader) adoptFragments(attemptID protocol.AttemptID, candidates []movedFragment) (isChanged bool, _ error) {
 	a := &adoption{leader: l, stripe: &protocol.Stripe{AttemptId: attemptID[:]}, candidates: candidates}
 	err := a.reloadStripe()
+	initial := a.stripe
 	if err == nil {
 		err = a.verifyCandidates()
+	}
+	if (err == nil) && (len(a.candidates) > 0) && l.canAdoptStripes() {
+		err = a.adoptAllInPlace()
 	}
 	// Each step vacates a failure domain, which may let another candidate stay in place.
 	for err == nil && len(a.candidates) > 0 {
 		err = a.adoptNextCandidate()
 	}
-	return err
+	return !a.stripe.EqualVT(initial), err
+}
+
+// adoptAllInPlace needs no valid intermediate placement, so fragments may have exchanged their disks.
+// It keeps the candidates if the placement rule or the shard refuses them.
+func (a *adoption) adoptAllInPlace() error {
+	present := a.checkFragments(a.ctx, []*protocol.Stripe{a.stripe}, checkScope{})[0]
+	var fragments []storedFragment
+	for _, candidate := range a.candidates {
+		index := candidate.id.Index()
+		// The shard retires no copy for a fragment that keeps its ID, so the present one must be known to be missing.
+		isReplaceable := (candidate.id != candidate.missingID) || present.damaged.HasIndex(index)
+		if isReplaceable && !present.intact.HasIndex(index) {
+			fragments = append(fragments, candidate.storedFragment)
+		}
+	}
+	stripe := a.stripe.CloneVT()
+	missing := present.damaged
+	for _, fragment := range selectLatestCopies(fragments, len(stripe.DiskIds)) {
+		placeFragment(stripe, fragment)
+		missing &^= 1 << fragment.id.Index()
+	}
+	if len(fragments) == 0 {
+		return nil
+	}
+	isAdopted, err := a.commitAdoption(&protocol.AdoptStripe{Expected: a.stripe, Stripe: stripe}, missing)
+	if (err != nil) || !isAdopted {
+		return err
+	}
+	return a.reloadStripe()
 }
 
 func (a *adoption) reloadStripe() (err error) {
 	a.stripe, err = a.findStripe(a.stripe)
 	a.candidates = slices.DeleteFunc(a.candidates, func(candidate movedFragment) bool {
-		return a.stripe == nil || a.stripe.FragmentID(candidate.id.Index()) != candidate.missingID
+		index := candidate.id.Index()
+		if (a.stripe == nil) || (a.stripe.FragmentID(index) != candidate.missingID) {
+			return true
+		}
+		return (candidate.id == candidate.missingID) && (a.stripe.DiskIds[index] == candidate.diskID)
 	})
 	return err
 }
@@ -105,7 +142,16 @@ func (a *adoption) adoptNextCandidate() error {
 			return err
 		}
 	}
-	return a.copyCandidate(a.candidates[0])
+	err := a.copyCandidate(a.candidates[0])
+	if (err == nil) || (a.stripe == nil) || !a.topology.Load().view.HasFullDisk() {
+		return err
+	}
+	if isUnreadable(a.checkFragments(a.ctx, []*protocol.Stripe{a.stripe}, checkScope{})[0]) {
+		return err
+	}
+	// The space for a copy may return only with the confirmation. A repair then rebuilds the fragments.
+	a.candidates = nil
+	return nil
 }
 
 // copyCandidate stages candidate under a new attempt, on a disk that obeys the placement rule.

@@ -60,6 +60,7 @@ func (l *leader) invalidateCountLocked() {
 // countStripes returns the delay before the next count.
 func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	topology := l.topology.Load()
+	searchSequence := l.searchSequence.Load()
 	drainingDiskIDs, err := l.fenceDisks(ctx, topology)
 	if err != nil {
 		return 0, err
@@ -80,8 +81,10 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	}
 	// A disk that no stripe references may hold moved fragments that are yet to be adopted.
 	isAdopting := l.hasUnconfirmedRecovery() && (summary.degradedCount > 0 || summary.hasUnansweredDisk)
+	// The scan may have missed the fragments that a concurrent search has adopted.
+	overlapsSearch := (searchSequence%2 == 1) || (l.searchSequence.Load() != searchSequence)
 	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID protocol.DiskID) bool {
-		return isAdopting || summary.referencedDisks[diskID]
+		return isAdopting || overlapsSearch || summary.referencedDisks[diskID]
 	})
 	l.updateReport(func(report *protocol.RepairReport) {
 		l.recountRenewedSuspectsLocked(summary.suspectDisks)
@@ -94,7 +97,8 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 			report.UnmovedCountsByDiskId[diskID] = summary.fragmentCounts[diskID]
 		}
 		report.CountEpoch = topology.view.Epoch()
-		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
+		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk ||
+			(overlapsSearch && (summary.degradedCount == 0))
 		report.UnreachableDisksHash = topology.getUnreachableDisksHash()
 		if !summary.hasExcessFragment {
 			report.PlacementEpoch = topology.relabelEpoch
@@ -105,7 +109,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	// A lost disk is not fenced, so even after a clean count a late commit may name it.
 	delay := topology.view.Settings().RepairDelay()
 	hasMoves := summary.hasExcessFragment || len(drainedDiskIDs) < len(drainingDiskIDs)
-	if summary.degradedCount > 0 || len(summary.suspectDisks) > 0 || hasMoves {
+	if summary.degradedCount > 0 || len(summary.suspectDisks) > 0 || hasMoves || overlapsSearch {
 		delay = topology.getRetryInterval()
 	}
 	return max(delay, idleTimePerScan*summary.readTime), nil
@@ -178,10 +182,10 @@ func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*str
 // stripes, because an adoption loses the span before the pack's unreadable stripe is deleted.
 func (l *leader) countLostSpans(summary *stripeSummary) error {
 	startTime := time.Now()
-	packCount, err := l.machine.CountPacksWithLostSpans(l.options.Host.DB())
+	packIDs, err := l.machine.ListPacksWithLostSpans(l.options.Host.DB())
 	summary.readTime += time.Since(startTime)
-	summary.degradedCount += packCount
-	summary.unreadableCount += packCount
+	summary.degradedCount += uint64(len(packIDs))
+	summary.unreadableCount += uint64(len(packIDs))
 	return err
 }
 
@@ -229,7 +233,12 @@ func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord
 	for _, diskID := range record.Stripe.DiskIds {
 		s.fragmentCounts[diskID]++
 	}
-	s.addHealth(health)
+	if record.IsRetired && !health.isReadable() {
+		// An adoption leaves such a stripe. No lookup returns it, and no repair can restore it.
+		health.addDisksTo(s.suspectDisks, health.damaged|health.unanswered)
+	} else {
+		s.addHealth(health)
+	}
 	s.hasExcessFragment = s.hasExcessFragment || health.excess != 0
 	if health.isReadable() && health.misplaced != 0 {
 		s.priorities[health.computePriority()] = true

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -87,8 +88,7 @@ func (s *Service) demoteStripes(progress map[*leader]*demotionProgress, elapsed 
 	clusterBytes := excessBytes * elapsed.Seconds() / timeConstant.Seconds()
 	batch := &demotionBatch{service: s}
 	for _, l := range s.listLeaders() {
-		// Until a recovery is confirmed, the shard deletes nothing, so a move would free no space.
-		if l.hasUnconfirmedRecovery() {
+		if l.isSuspended(clustermap.ActivityBalancing) {
 			continue
 		}
 		// A new scan finds the stripes that were skipped, or whose disks were below the target.

@@ -9,7 +9,8 @@
 //   - A count scans the stripes of the unhealthy and suspect disks, and reports how many are degraded.
 //   - A round rebuilds or moves the fragments that a count found, fewest survivors first and drains last.
 //   - An audit checks that a disk has the fragments that the shard references. A disk that lacks some is suspect.
-//   - A search lists disks for copies of unavailable fragments, by checksum. Adoption makes a stripe use them.
+//   - A search lists disks for copies of unavailable fragments, by checksum, and for rewritten stripes.
+//     Adoption makes the shard reference them in place, and copies them only if that is impossible.
 //   - Rebalancing levels the disks of one class. Demotion moves the oldest stripes from flash to hard disks.
 //   - A rewrite copies a pack's live bytes into a new stripe, and proposes ReplaceStripe. Compaction is the rewrite of
 //     a pack with dead bytes, and re-coding that of a pack whose bucket has another coding.
@@ -53,7 +54,8 @@
 // Host.GetStatus and Options.GetShard are called under Service.mutex, so they must not call into this package.
 //
 // Of the semaphores, searchSlots is acquired first, and then rewriteSlots. scanSlots is held only while one page is
-// read, and rebuildSlots for one move, rewrite or adoption; the holder of either, or of digestSlots, acquires no other.
+// read, rebuildSlots for one move or rewrite, and adoptionSlots for one adoption. The holder of one of those, or of
+// digestSlots, acquires no other.
 //
 // # Invariants
 //

@@ -27,7 +27,9 @@ type leader struct {
 	// A search for moved fragments is due while searchedEpoch, the map epoch that the last complete one
 	// was based on, is below diskChangeEpoch, at which a disk last failed, returned or was added.
 	searchedEpoch, diskChangeEpoch atomic.Uint64
-	rebalanceBackoff               rebalanceBackoff
+	// searchSequence counts the starts and the ends of searches, so it is odd during one.
+	searchSequence   atomic.Uint64
+	rebalanceBackoff rebalanceBackoff
 	// nextSpreadTime delays the pass after one that moved nothing. Only runSpreader uses it.
 	nextSpreadTime time.Time
 	// deadBytes is the sum over the sparse packs at their latest scan.

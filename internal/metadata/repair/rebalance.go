@@ -203,8 +203,7 @@ func (p *rebalancePass) rebalanceUntilDegraded() error {
 	p.cancelRebalance = cancel
 	mayBeDegraded := p.report.DegradedStripeCount > 0 || p.report.IsCountIncomplete
 	p.mutex.Unlock()
-	// Until a recovery is confirmed, the disks' sizes include fragments that no stripe references.
-	if mayBeDegraded || p.hasUnconfirmedRecovery() {
+	if mayBeDegraded || p.isSuspended(clustermap.ActivityBalancing) {
 		return nil
 	}
 	mayScan := p.rebalanceBackoff.startCycle(p.diskChangeEpoch.Load())

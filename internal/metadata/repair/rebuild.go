@@ -241,6 +241,12 @@ func (g *rebuildGroup) startTask(ctx context.Context, priority int, task func() 
 	if err != nil {
 		return err
 	}
+	g.runTask(task, releaseSlot)
+	return nil
+}
+
+// runTask starts task, for which the caller has acquired a slot.
+func (g *rebuildGroup) runTask(task func() error, releaseSlot func()) {
 	g.running.Go(func() {
 		defer releaseSlot()
 		err := task()
@@ -252,7 +258,6 @@ func (g *rebuildGroup) startTask(ctx context.Context, priority int, task func() 
 		}
 		g.succeededCount.Add(1)
 	})
-	return nil
 }
 
 // waitForRebuilds returns the number of plans that succeeded.

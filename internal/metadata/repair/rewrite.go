@@ -43,7 +43,7 @@ func getStripeCoding(stripe *protocol.Stripe) coding {
 func (l *leader) planRewrite(
 	pack *shard.PackRecord, source *protocol.RewriteSource, purpose string, codings ...coding,
 ) (_ *rewrite, err error) {
-	ranges := pack.LiveRanges.Intersect(source.Ranges)
+	ranges := pack.LiveRanges.Subtract(pack.LiveRanges.Subtract(source.Ranges).Subtract(source.Supplement.GetRanges()))
 	size := int(ranges.CountBytes())
 	r := &rewrite{leader: l, pack: pack, source: source, purpose: purpose}
 	r.header = &protocol.StripeHeader{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -39,10 +40,9 @@ func isCompactionDue(pack shard.SparsePack, shardTimeMs uint64, readLease time.D
 	return (isHalfDead && hasElapsed(pack.LastDeathMs, readLease)) || hasElapsed(pack.FirstDeathMs, maxAge)
 }
 
-// mayRewrite is false until a recovery is confirmed: the shard deletes nothing, and may yet adopt another stripe.
 func (l *leader) mayRewrite() bool {
 	layout := l.topology.Load().view.Settings().GetEffectiveObjectLayout()
-	return (layout >= protocol.ObjectLayout2) && !l.hasUnconfirmedRecovery()
+	return (layout >= protocol.ObjectLayout2) && !l.isSuspended(clustermap.ActivityRewrite)
 }
 
 func (t *topology) getRewriteInterval() time.Duration { return t.view.Settings().ReadLease() / 2 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -28,9 +30,9 @@ const (
 
 // movedFragment is a stored fragment with the checksum of an unavailable one.
 type movedFragment struct {
+	storedFragment
 	// missingID is the ID that the stripe references.
-	missingID, id protocol.FragmentID
-	diskID        protocol.DiskID
+	missingID protocol.FragmentID
 }
 
 // search is one batch of unavailable fragments.
@@ -47,6 +49,10 @@ type search struct {
 
 func (r replica) hasUnconfirmedRecovery() bool {
 	return r.topology.Load().view.HasUnconfirmedRecovery(r.shardID)
+}
+
+func (r replica) isSuspended(activity clustermap.Activity) bool {
+	return r.topology.Load().view.IsSuspended(activity, r.shardID)
 }
 
 // isSearchDue takes the shard's numbers of degraded and unreadable stripes.
@@ -71,6 +77,15 @@ func (l *leader) adoptMovedFragments(ctx context.Context, active *round) (stripe
 		return 0, err
 	}
 	defer l.searchSlots.Release(1)
+	l.searchSequence.Add(1)
+	defer l.searchSequence.Add(1)
+	var lostSpanPackIDs []protocol.AttemptID
+	if l.hasUnconfirmedRecovery() {
+		lostSpanPackIDs, err = l.machine.ListPacksWithLostSpans(l.options.Host.DB())
+	}
+	if err != nil {
+		return 0, err
+	}
 	s := &search{leader: l, missingIDs: map[uint64]protocol.FragmentID{}, rewrites: newRewriteSearch(l)}
 	var batchErrors error
 	runBatch := func() {
@@ -94,10 +109,24 @@ func (l *leader) adoptMovedFragments(ctx context.Context, active *round) (stripe
 		}
 		return err
 	})
-	if err == nil && len(s.missingIDs) > 0 {
+	for packIDs := range slices.Chunk(lostSpanPackIDs, pageStripeCount) {
+		if err == nil {
+			err = s.rewrites.addPacksWithLostSpans(ctx, packIDs)
+		}
+		if len(s.missingIDs)+len(s.rewrites.displacedStripes) >= maxSearchedFragments {
+			runBatch()
+		}
+	}
+	if (err == nil) && (len(s.missingIDs)+len(s.rewrites.found) > 0) {
 		runBatch()
 	}
 	err = errors.Join(err, batchErrors)
+	if stripeCount > 0 {
+		// The report must not show the end of the search with the counts from before it.
+		l.mutex.Lock()
+		l.invalidateCountLocked()
+		l.mutex.Unlock()
+	}
 	if err == nil {
 		l.searchedEpoch.Store(active.epoch)
 	}
@@ -128,17 +157,7 @@ func (s *search) findAndAdopt(ctx context.Context) (stripeCount int, err error) 
 		}
 	}
 	listingError := listings.Wait()
-	group := &rebuildGroup{leader: s.leader, purpose: purposeAdoption}
-	for attemptID, fragments := range s.found {
-		err = group.startTask(ctx, priorityAdoption, func() error { return s.adoptFragments(attemptID, fragments) })
-		if err != nil {
-			break
-		}
-	}
-	stripeCount = group.waitForRebuilds()
-	if err == nil && stripeCount < len(s.found) {
-		err = fmt.Errorf("adopted the moved fragments of %d stripes, expected %d", stripeCount, len(s.found))
-	}
+	stripeCount, err = runAdoptions(ctx, s.leader, s.found, s.adoptFragments)
 	return stripeCount, errors.Join(listingError, err)
 }
 
@@ -174,7 +193,8 @@ func (s *search) matchPage(ctx context.Context, diskID protocol.DiskID, page *pr
 		return fmt.Errorf("page has %d bytes of IDs for %d checksums", len(page.FragmentIds), len(page.Checksums))
 	}
 	for index, id := range ids {
-		err = s.rewrites.matchFragment(ctx, storedFragment{id: id, diskID: diskID, checksum: page.Checksums[index]})
+		fragment := storedFragment{id: id, diskID: diskID, checksum: page.Checksums[index]}
+		err = s.rewrites.matchFragment(ctx, fragment)
 		if err != nil {
 			return err
 		}
@@ -193,7 +213,7 @@ func (s *search) matchPage(ctx context.Context, diskID protocol.DiskID, page *pr
 		}
 		attemptID := protocol.AttemptID(stripe.AttemptId)
 		s.foundMutex.Lock()
-		s.found[attemptID] = append(s.found[attemptID], movedFragment{missingID: missingID, id: id, diskID: diskID})
+		s.found[attemptID] = append(s.found[attemptID], movedFragment{storedFragment: fragment, missingID: missingID})
 		s.foundMutex.Unlock()
 	}
 	return nil

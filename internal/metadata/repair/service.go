@@ -53,6 +53,7 @@ type Service struct {
 	digestSlots        *semaphore.Weighted
 	rebuildSlots       *semaphore.Weighted
 	rewriteSlots       *semaphore.Weighted
+	adoptionSlots      *semaphore.Weighted
 	rebuildLoad        serverLoad
 	refusals           refusalTable
 	promptAuditLimiter *rate.Limiter
@@ -81,6 +82,7 @@ func Start(options Options) *Service {
 		digestSlots:        semaphore.NewWeighted(maxConcurrentDigests),
 		rebuildSlots:       semaphore.NewWeighted(rebuildCapacity),
 		rewriteSlots:       semaphore.NewWeighted(rebuildCapacity),
+		adoptionSlots:      semaphore.NewWeighted(rebuildCapacity),
 		promptAuditLimiter: rate.NewLimiter(promptAuditFragmentsPerSecond, maxPageFragments),
 		indexLimiter:       rate.NewLimiter(maxIndexCommandsPerSecond, 1),
 		leaders:            map[protocol.ShardID]*leader{},

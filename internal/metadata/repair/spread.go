@@ -82,7 +82,7 @@ func (s *Service) runSpreader() {
 // spreadStripes makes one pass over the marked stripes. It drops the marks that a change of the labels has outdated.
 func (l *leader) spreadStripes() error {
 	isDue := (l.machine.GetStats().ConcentratedStripeCount > 0) && !time.Now().Before(l.nextSpreadTime)
-	if !isDue || l.hasUnconfirmedRecovery() || l.topology.Load().isAwaitingZone() {
+	if !isDue || l.isSuspended(clustermap.ActivitySpreading) || l.topology.Load().isAwaitingZone() {
 		return nil
 	}
 	group := &rebuildGroup{leader: l, purpose: purposeSpreading}

@@ -124,7 +124,8 @@ func (t *transaction) mayHaveLostOutcome(write writeRecord) bool {
 // mayHaveLostAbort reports whether a lost entry may have made a client's attempt dead. It is false for the attempt of
 // a move, whose fragments the leader has just staged or, for an adoption, verified.
 func (t *transaction) mayHaveLostAbort(attemptID []byte) bool {
-	return (decodeUnixMilli(attemptID) < t.state.RecoveryUnixMs) && (t.command.GetReplaceFragments() == nil)
+	isMove := (t.command.GetReplaceFragments() != nil) || (t.command.GetAdoptStripe() != nil)
+	return (decodeUnixMilli(attemptID) < t.state.RecoveryUnixMs) && !isMove
 }
 
 // changeRows runs change as a transaction without a log entry.

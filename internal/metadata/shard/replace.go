@@ -56,29 +56,34 @@ func (t *transaction) applyReplaceFragments(replace *protocol.ReplaceFragments) 
 			protocol.Code_PRECONDITION_FAILED, "stripe %x no longer has the expected locations", originalID,
 		)
 	}
+	t.relocateStripe(attempt, RelocateFragments(attempt.Stripe, replace), replace.FragmentIndexes)
+	return nil
+}
+
+// relocateStripe gives attempt the descriptor relocated, and retires the present copies of retiredIndexes.
+func (t *transaction) relocateStripe(attempt *row.Attempt, relocated *protocol.Stripe, retiredIndexes []uint32) {
 	previous := attempt.CloneVT()
-	for _, fragmentIndex := range replace.FragmentIndexes {
+	for _, fragmentIndex := range retiredIndexes {
 		fragmentID := attempt.Stripe.FragmentID(int(fragmentIndex))
 		attempt.RetiredCopies = append(attempt.RetiredCopies, &row.Copy{
 			FragmentId: fragmentID[:], DiskId: attempt.Stripe.DiskIds[fragmentIndex], RetiredIndex: t.index,
 		})
 	}
-	t.queueGarbage(t.index, &row.Garbage{AttemptId: originalID})
-	attempt.Stripe = RelocateFragments(attempt.Stripe, replace)
+	t.queueGarbage(t.index, &row.Garbage{AttemptId: relocated.AttemptId})
+	attempt.Stripe = relocated
 	t.replaceAttempt(previous, attempt)
 	if t.getRevision() == protocol.Revision0 {
-		t.setAttemptRow(replace.AttemptId, &row.Attempt{OriginalAttemptId: originalID})
+		t.setAttemptRow(t.command.GetReplaceFragments().AttemptId, &row.Attempt{OriginalAttemptId: relocated.AttemptId})
 	} else {
 		t.saveRepairAttempts(previous, attempt)
 	}
 	if attempt.Key != "" {
 		t.updateEmbeddedStripe(attempt)
 	}
-	return nil
 }
 
 // saveRepairAttempts writes the row of each repair attempt whose referenced fragments differ between
-// previous and next, two states of an original attempt's row.
+// previous and next, two states of an original attempt's row. previous may be nil.
 func (t *transaction) saveRepairAttempts(previous, next *row.Attempt) {
 	for _, id := range listRepairAttempts(next) {
 		entries := appendIndexEntries(nil, id, next, allPartitions)

@@ -17,19 +17,19 @@ func validateReplaceStripe(command *protocol.Command, replace *protocol.ReplaceS
 		return newInvalidError("a rewrite has revision %d and object layout %d, expected at least %d and %d",
 			command.Revision, command.ObjectLayout, protocol.Revision4, protocol.ObjectLayout2)
 	}
-	stripe := replace.GetStripe()
-	err := cmp.Or(
-		stripe.ValidateRanges(replace.GetRanges()),
-		protocol.ValidateSuccessor(replace.GetPackId(), stripe.GetAttemptId()),
-	)
-	if err != nil {
-		return err
+	if len(replace.GetStripe().GetReplacements()) > 0 {
+		return newInvalidError("a rewritten stripe has %d replacements, expected none",
+			len(replace.Stripe.Replacements))
 	}
-	if (stripe.HeaderSize == 0) || (len(stripe.Replacements) > 0) {
-		return newInvalidError("a rewritten stripe has header_size %d and %d replacements, expected a header and none",
-			stripe.HeaderSize, len(stripe.Replacements))
+	return validateRewrittenStripe(replace.GetPackId(), replace.GetStripe(), replace.GetRanges())
+}
+
+func validateRewrittenStripe(packID []byte, stripe *protocol.Stripe, ranges rangeset.Set) error {
+	err := cmp.Or(stripe.ValidateRanges(ranges), protocol.ValidateSuccessor(packID, stripe.GetAttemptId()))
+	if (err == nil) && (stripe.HeaderSize == 0) {
+		return newInvalidError("a rewritten stripe has header_size 0, expected a header")
 	}
-	return nil
+	return err
 }
 
 func (t *transaction) applyReplaceStripe(replace *protocol.ReplaceStripe) *protocol.Error {
@@ -56,13 +56,33 @@ func (t *transaction) applyReplaceStripe(replace *protocol.ReplaceStripe) *proto
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"stripe %x lacks %d live bytes of pack %x", stripe.AttemptId, droppedRanges.CountBytes(), replace.PackId)
 	}
-	stripe.Offset = located.attempt.Stripe.Offset
-	t.saveAttempt(&row.Attempt{Stripe: stripe, PackId: replace.PackId})
-	location := &row.PackLocation{AttemptId: stripe.AttemptId, StoredRanges: replace.Ranges}
-	t.setRow(t.makePackLocationKey(replace.PackId), location)
-	t.resetPackUsage(replace.PackId, usage, replace.Ranges)
-	t.retireStripe(located.attempt)
+	t.movePack(replace.PackId, located, usage, stripe, replace.Ranges)
 	return nil
+}
+
+// movePack accepts stripe, which holds ranges of the pack, and retires the present one.
+func (t *transaction) movePack(
+	packID []byte, located *pack, usage *row.PackUsage, stripe *protocol.Stripe, ranges rangeset.Set,
+) {
+	stripe.Offset = located.attempt.Stripe.Offset
+	attempt := &row.Attempt{Stripe: stripe, PackId: packID}
+	t.saveAttempt(attempt)
+	t.saveRepairAttempts(nil, attempt)
+	location := &row.PackLocation{AttemptId: stripe.AttemptId, StoredRanges: ranges}
+	if !ranges.Contains(usage.LiveRanges) && (t.getRevision() >= protocol.Revision5) {
+		present := &protocol.RewriteSource{Stripe: located.attempt.Stripe, Ranges: located.storedRanges}
+		location.Displaced = cmp.Or(t.findDisplacedStripe(packID), present)
+	}
+	t.setRow(t.makePackLocationKey(packID), location)
+	t.resetPackUsage(packID, usage, ranges)
+	t.retireStripe(located.attempt)
+}
+
+// findDisplacedStripe returns PackLocation.displaced, or nil.
+func (r *reader) findDisplacedStripe(packID []byte) *protocol.RewriteSource {
+	location := &row.PackLocation{}
+	r.getRow(r.makePackLocationKey(packID), location)
+	return location.Displaced
 }
 
 // resetPackUsage follows a rewrite. The spans that have died since its plan count as dead from now on.
@@ -94,6 +114,8 @@ type PackRecord struct {
 	Stripe *protocol.Stripe
 	// LiveRanges is a subset of StoredRanges, unless an adoption has lost spans.
 	StoredRanges, LiveRanges rangeset.Set
+	// Displaced is nil, or the stripe that held those spans. Its fragments are deleted after the confirmation.
+	Displaced *protocol.RewriteSource
 }
 
 // FindPack returns nil if the pack does not exist.
@@ -105,25 +127,25 @@ func (s *Shard) FindPack(db *pebble.DB, packID protocol.AttemptID) (*PackRecord,
 		}
 		return &PackRecord{
 			ID: packID, Stripe: located.attempt.Stripe, StoredRanges: located.storedRanges,
-			LiveRanges: r.readPackUsage(packID[:], located).LiveRanges,
+			LiveRanges: r.readPackUsage(packID[:], located).LiveRanges, Displaced: r.findDisplacedStripe(packID[:]),
 		}, nil
 	})
 }
 
-// CountPacksWithLostSpans counts the packs whose stripe lacks a live span. Only an adoption leaves one.
-func (s *Shard) CountPacksWithLostSpans(db *pebble.DB) (uint64, error) {
+// ListPacksWithLostSpans returns the IDs of the packs whose stripe lacks a live span. Only an adoption leaves one.
+func (s *Shard) ListPacksWithLostSpans(db *pebble.DB) ([]protocol.AttemptID, error) {
 	if s.GetStats().RecoveryUnixMs == 0 {
-		return 0, nil
+		return nil, nil
 	}
-	return runSnapshotQuery(s, db, func(r *reader) (packCount uint64, _ error) {
+	return runSnapshotQuery(s, db, func(r *reader) (packIDs []protocol.AttemptID, _ error) {
 		for key, value := range r.scanPrefix(r.makeKey(tablePackUsages)) {
 			usage, location := &row.PackUsage{}, &row.PackLocation{}
 			isRewritten := r.decodeRow(key, value, usage) && r.getRow(r.makePackLocationKey(r.trimTable(key)), location)
 			if isRewritten && !rangeset.Set(location.StoredRanges).Contains(usage.LiveRanges) {
-				packCount++
+				packIDs = append(packIDs, protocol.AttemptID(r.trimTable(key)))
 			}
 		}
-		return packCount, nil
+		return packIDs, nil
 	})
 }
 

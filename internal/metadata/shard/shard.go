@@ -349,6 +349,8 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyReplaceFragments(operation.ReplaceFragments)
 	case *protocol.Command_ReplaceStripe:
 		return t.applyReplaceStripe(operation.ReplaceStripe)
+	case *protocol.Command_AdoptStripe:
+		return t.applyAdoptStripe(operation.AdoptStripe)
 	case *protocol.Command_MarkStripes:
 		return t.applyMarkStripes(operation.MarkStripes)
 	case *protocol.Command_SealBucket:

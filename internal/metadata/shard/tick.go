@@ -58,7 +58,9 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	state.HasMoreWork = false
 	if state.ShardTimeMs-state.TrimMs >= min(maxTrimIntervalMs, state.WriteIdRetentionMs/8) {
 		state.TrimMs = state.ShardTimeMs
-		t.advanceHorizon()
+		if !tick.HoldsHorizon || (t.getRevision() < protocol.Revision5) {
+			t.advanceHorizon()
+		}
 		t.trimQueues()
 	}
 	t.recentAttempts.evictBefore(state.ClockUnixMs - recentWindowMs)

@@ -32,6 +32,8 @@ func ValidateCommand(command *protocol.Command) error {
 		return validateReplacement(operation.ReplaceFragments)
 	case *protocol.Command_ReplaceStripe:
 		return validateReplaceStripe(command, operation.ReplaceStripe)
+	case *protocol.Command_AdoptStripe:
+		return validateAdoptStripe(command, operation.AdoptStripe)
 	case *protocol.Command_SealBucket, *protocol.Command_UnsealBucket, *protocol.Command_SyncBucket,
 		*protocol.Command_FenceDisks:
 		return nil

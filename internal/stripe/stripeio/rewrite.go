@@ -45,6 +45,37 @@ func (t *Transfer) ReadRanges(
 	if err != nil {
 		return nil, err
 	}
+	supplementRanges := ranges.Subtract(source.Ranges)
+	if len(supplementRanges) == 0 {
+		return t.readStripeRanges(ctx, source, ranges)
+	}
+	payload := buffer.Get(int(ranges.CountBytes()))
+	for _, part := range []struct {
+		source *protocol.RewriteSource
+		ranges rangeset.Set
+	}{{source, ranges.Intersect(source.Ranges)}, {source.Supplement, supplementRanges}} {
+		if len(part.ranges) == 0 {
+			continue
+		}
+		partPayload, err := t.readStripeRanges(ctx, part.source, part.ranges)
+		if err != nil {
+			payload.Release()
+			return nil, err
+		}
+		remaining := partPayload.Bytes
+		for start, end := range part.ranges.IterateRanges() {
+			position, _ := ranges.LocateRange(start, end-start)
+			remaining = remaining[copy(payload.Bytes[position:][:end-start], remaining):]
+		}
+		partPayload.Release()
+	}
+	return payload, nil
+}
+
+// readStripeRanges is ReadRanges for non-empty ranges that source holds without its supplement.
+func (t *Transfer) readStripeRanges(
+	ctx context.Context, source *protocol.RewriteSource, ranges rangeset.Set,
+) (*buffer.Buffer, error) {
 	hasDigest := len(source.PayloadSha256) > 0
 	requiredRanges := ranges
 	if hasDigest {
@@ -155,33 +186,43 @@ func (t *Transfer) findMajorityClass(stripe *protocol.Stripe) protocol.DiskClass
 	return placement.HardDisk
 }
 
-// CheckRewrite fails unless the descriptor, with each of its checksums, is that of the stripe that header describes.
-// It derives them from the stored payload, which must match the header's SHA-256. So it finds any mistake of the
-// process that staged the stripe, whose own checksums would cover it.
-func (t *Transfer) CheckRewrite(ctx context.Context, stripe *protocol.Stripe, header *protocol.StripeHeader) error {
+// CheckRewrite fails unless the descriptor, with each of its checksums, is that of the stripe that the header
+// describes. It derives them from the stored payload, which must match the header's SHA-256. So it finds any mistake of
+// the process that staged the stripe, whose own checksums would cover it.
+// It returns the descriptor with the checksums of the missing fragments.
+func (t *Transfer) CheckRewrite(ctx context.Context, request *protocol.CheckRewriteRequest) (*protocol.Stripe, error) {
+	stripe, header := request.Stripe, request.Header
 	err := header.Validate()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	source := &protocol.RewriteSource{Stripe: stripe, Ranges: header.Ranges, PayloadSha256: header.PayloadSha256}
+	source := &protocol.RewriteSource{
+		Stripe: stripe, Ranges: header.Ranges, PayloadSha256: header.PayloadSha256,
+		MissingFragments: request.MissingFragments,
+	}
 	payload, err := t.ReadRanges(ctx, source, header.Ranges)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	data := interleaveHeader(header, payload.Bytes)
 	payload.Release()
 	defer data.Release()
 	expected := header.NewStripe()
 	copy(expected.DiskIds, stripe.DiskIds)
+	expected.Replacements = stripe.Replacements
 	dataCount, parityCount := int(header.DataFragmentCount), int(header.ParityFragmentCount)
 	_, tables, scratch := encodeStripe(protocol.AttemptID(header.AttemptId), data.Bytes, dataCount, parityCount)
 	scratch.Release()
 	tableSize := len(tables) / len(expected.Checksums)
+	completed := stripe.CloneVT()
 	for index := range expected.Checksums {
 		expected.Checksums[index] = checksum.HashTable(tables[index*tableSize:][:tableSize])
+		if protocol.FragmentSet(request.MissingFragments).HasIndex(index) && (index < len(completed.Checksums)) {
+			completed.Checksums[index] = expected.Checksums[index]
+		}
 	}
-	if !expected.EqualVT(stripe) {
-		return protocol.Errorf(protocol.Code_CORRUPT, "staged stripe is %v, expected %v", stripe, expected)
+	if !expected.EqualVT(completed) {
+		return nil, protocol.Errorf(protocol.Code_CORRUPT, "staged stripe is %v, expected %v", stripe, expected)
 	}
-	return nil
+	return completed, nil
 }

@@ -50,6 +50,11 @@ func (f *fixture) stageRewrite(source *protocol.RewriteSource, header *protocol.
 	return &protocol.RewriteSource{Stripe: stripe, Ranges: header.Ranges}
 }
 
+func (f *fixture) checkRewrite(stripe *protocol.Stripe, header *protocol.StripeHeader) error {
+	_, err := f.transfer.CheckRewrite(f.t.Context(), &protocol.CheckRewriteRequest{Stripe: stripe, Header: header})
+	return err
+}
+
 func (f *fixture) requireRanges(source *protocol.RewriteSource, pack []byte, ranges rangeset.Set) {
 	f.t.Helper()
 	payload, err := f.transfer.ReadRanges(f.t.Context(), source, ranges)
@@ -67,7 +72,7 @@ func TestRewrittenStripeHoldsItsRangesBehindAHeaderInEveryFragment(t *testing.T)
 			header := newTestHeader(source, pack, ranges, dataCount)
 			source = f.stageRewrite(source, header)
 			stripe := source.Stripe
-			require.NoError(f.t, f.transfer.CheckRewrite(f.t.Context(), stripe, header))
+			require.NoError(f.t, f.checkRewrite(stripe, header))
 			f.requireRanges(source, pack, ranges)
 			f.requireRange(stripe, selectRanges(pack, ranges), 0, int(stripe.Size))
 			for index := range stripe.DiskIds {
@@ -93,7 +98,7 @@ func TestCheckRefusesStripeThatItsOwnChecksumsCover(t *testing.T) {
 			seed := checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), position.fragmentIndex)
 			stored.table = checksum.AppendTable(nil, seed, stored.data)
 			stripe.Checksums[position.fragmentIndex] = checksum.HashTable(stored.table)
-			err := f.transfer.CheckRewrite(f.t.Context(), stripe, header)
+			err := f.checkRewrite(stripe, header)
 			require.Equal(f.t, protocol.Code_CORRUPT, protocol.GetCode(err), "%s: %v", name, err)
 		}
 	})
@@ -104,7 +109,7 @@ func TestCheckRefusesStripeOfOtherBytes(t *testing.T) {
 		pack, source := f.stageSource()
 		_, otherSource := f.stageSource()
 		header := newTestHeader(source, pack, testRanges, 4)
-		err := f.transfer.CheckRewrite(f.t.Context(), f.stageRewrite(otherSource, header).Stripe, header)
+		err := f.checkRewrite(f.stageRewrite(otherSource, header).Stripe, header)
 		require.ErrorContains(f.t, err, "SHA-256")
 	})
 }

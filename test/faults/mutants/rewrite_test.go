@@ -52,7 +52,7 @@ func TestEachRuleOfPackRewritesHasAFailingTest(t *testing.T) {
 			stripeTests, "TestCheckRefusesStripeOfOtherBytes",
 		},
 		"rewrite-checks-parity": {
-			substitution{"internal/stripe/stripeio/rewrite.go", "!expected.EqualVT(stripe)", "false"},
+			substitution{"internal/stripe/stripeio/rewrite.go", "!expected.EqualVT(completed)", "false"},
 			stripeTests, "TestCheckRefusesStripeThatItsOwnChecksumsCover",
 		},
 		"rewrite-reads-fragments-back": {
@@ -64,13 +64,24 @@ func TestEachRuleOfPackRewritesHasAFailingTest(t *testing.T) {
 			clusterTests, "TestRecoveryAdoptsRewrittenStripe",
 		},
 		"adoption-waits-for-silent-disks": {
-			substitution{repairPath + "rewrite_search.go", "!l.topology.Load().isStripeLost(present)", "false"},
-			clusterTests, "TestRecoveryDropsNoFileWhileTheOldStripeMayReturn",
+			substitution{repairPath + "adopt_pack.go", "!l.topology.Load().isStripeLost(present)", "false"},
+			clusterTests, "TestRecoveryOnFullDisksDropsNoFileWhileTheOldStripeMayReturn",
 		},
-		"adoption-keeps-spans-of-newest-stripe": {
-			substitution{repairPath + "rewrite_search.go", "liveRanges.Intersect(newest.header.Ranges)",
-				"liveRanges.Intersect(newest.header.Ranges[:0])"},
-			clusterTests, "TestAdoptionKeepsFileThatAnEarlierRecoveryRestored",
+		"adoption-keeps-readable-spans": {
+			substitution{repairPath + "adopt_pack.go", "case isPresentReadable:", "case false:"},
+			clusterTests, "TestAdoptionMergesStripeOfServersThatStartLater",
+		},
+		"search-restores-displaced-spans": {
+			substitution{repairPath + "rewrite_search.go", "(pack.Displaced != nil)", "false"},
+			clusterTests, "TestDroppedFilesReturnWithDrainingServers",
+		},
+		"adoption-accepts-no-dead-attempt": {
+			substitution{shardPath + "adopt.go", "t.fenceAttempt(adopt.Stripe.AttemptId, nil), ", ""},
+			shardTests, "TestAdoptionAcceptsNoDeadAttempt",
+		},
+		"recovery-holds-horizon": {
+			substitution{shardPath + "tick.go", "!tick.HoldsHorizon ||", "true ||"},
+			clusterTests, "TestRandomRecoveryFinishesWithoutForce",
 		},
 		"count-includes-lost-spans": {
 			substitution{repairPath + "count.go", "err = l.countLostSpans(summary)", "_ = l.countLostSpans"},

@@ -7,6 +7,7 @@
 package row
 
 import (
+	protocol "github.com/curlew-genomics/cpstore/internal/protocol"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -26,7 +27,9 @@ type PackLocation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AttemptId []byte                 `protobuf:"bytes,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// A rangeset.Set: the offsets of the pack whose bytes the stripe holds, concatenated.
-	StoredRanges  []uint32 `protobuf:"varint,2,rep,packed,name=stored_ranges,json=storedRanges,proto3" json:"stored_ranges,omitempty"`
+	StoredRanges []uint32 `protobuf:"varint,2,rep,packed,name=stored_ranges,json=storedRanges,proto3" json:"stored_ranges,omitempty"`
+	// While the stripe lacks live offsets: the stripe from which an adoption first dropped some. Its disks may return.
+	Displaced     *protocol.RewriteSource `protobuf:"bytes,3,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +74,13 @@ func (x *PackLocation) GetAttemptId() []byte {
 func (x *PackLocation) GetStoredRanges() []uint32 {
 	if x != nil {
 		return x.StoredRanges
+	}
+	return nil
+}
+
+func (x *PackLocation) GetDisplaced() *protocol.RewriteSource {
+	if x != nil {
+		return x.Displaced
 	}
 	return nil
 }
@@ -161,11 +171,12 @@ var File_pack_proto protoreflect.FileDescriptor
 const file_pack_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"pack.proto\x12\vcpstore.row\"R\n" +
+	"pack.proto\x12\vcpstore.row\x1a\rrewrite.proto\"\x88\x01\n" +
 	"\fPackLocation\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\fR\tattemptId\x12#\n" +
-	"\rstored_ranges\x18\x02 \x03(\rR\fstoredRanges\"\xbf\x01\n" +
+	"\rstored_ranges\x18\x02 \x03(\rR\fstoredRanges\x124\n" +
+	"\tdisplaced\x18\x03 \x01(\v2\x16.cpstore.RewriteSourceR\tdisplaced\"\xbf\x01\n" +
 	"\tPackUsage\x12\x1f\n" +
 	"\vlive_ranges\x18\x01 \x03(\rR\n" +
 	"liveRanges\x12$\n" +
@@ -189,15 +200,17 @@ func file_pack_proto_rawDescGZIP() []byte {
 
 var file_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_pack_proto_goTypes = []any{
-	(*PackLocation)(nil), // 0: cpstore.row.PackLocation
-	(*PackUsage)(nil),    // 1: cpstore.row.PackUsage
+	(*PackLocation)(nil),           // 0: cpstore.row.PackLocation
+	(*PackUsage)(nil),              // 1: cpstore.row.PackUsage
+	(*protocol.RewriteSource)(nil), // 2: cpstore.RewriteSource
 }
 var file_pack_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: cpstore.row.PackLocation.displaced:type_name -> cpstore.RewriteSource
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_pack_proto_init() }

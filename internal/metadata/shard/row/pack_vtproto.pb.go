@@ -6,6 +6,7 @@ package row
 
 import (
 	fmt "fmt"
+	protocol "github.com/curlew-genomics/cpstore/internal/protocol"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -33,6 +34,15 @@ func (m *PackLocation) CloneVT() *PackLocation {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.StoredRanges = tmpContainer
+	}
+	if rhs := m.Displaced; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *protocol.RewriteSource
+		}); ok {
+			r.Displaced = vtpb.CloneVT()
+		} else {
+			r.Displaced = proto.Clone(rhs).(*protocol.RewriteSource)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -87,6 +97,15 @@ func (this *PackLocation) EqualVT(that *PackLocation) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if equal, ok := interface{}(this.Displaced).(interface {
+		EqualVT(*protocol.RewriteSource) bool
+	}); ok {
+		if !equal.EqualVT(that.Displaced) {
+			return false
+		}
+	} else if !proto.Equal(this.Displaced, that.Displaced) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -164,6 +183,28 @@ func (m *PackLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Displaced != nil {
+		if vtmsg, ok := interface{}(m.Displaced).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Displaced)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.StoredRanges) > 0 {
 		var pksize2 int
@@ -289,6 +330,16 @@ func (m *PackLocation) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Displaced != nil {
+		if size, ok := interface{}(m.Displaced).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Displaced)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -462,6 +513,50 @@ func (m *PackLocation) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoredRanges", wireType)
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Displaced == nil {
+				m.Displaced = &protocol.RewriteSource{}
+			}
+			if unmarshal, ok := interface{}(m.Displaced).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Displaced); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
