@@ -137,18 +137,19 @@ func TestRunCommandsSendFewScansToEachServer(t *testing.T) {
 	runWithScanDelays(t, shardCount, protocol.Revision5, func(t *testing.T, f *scanFixture) {
 		serverCount := int64(len(f.ListNodes(config.RoleMetadata)))
 		directory := writeUniformRun(t, fileCount, 1)
-		// A command has up to two steps for each server, and asks one server for its grant.
-		requireFewScans := func(command string, err error) {
+		// A command has up to stepCount steps for each server, and asks one server for its grant.
+		requireFewScans := func(command string, stepCount int64, err error) {
 			require.NoError(t, err)
-			assert.LessOrEqual(t, f.scanCount.Swap(0), 3*serverCount+1, command)
+			assert.LessOrEqual(t, f.scanCount.Swap(0), stepCount*serverCount+1, command)
 		}
 		_, err := f.publishRun(directory, "run")
-		requireFewScans("publish with a write grant", err)
+		requireFewScans("publish with a write grant", 3, err)
 		creator := f.newClientWithGrants("creator", admin.Grant{Bucket: bucket, CanCreate: true})
 		_, err = creator.Publish(f.ctx, directory, bucket, "staged", client.PublishOptions{})
-		requireFewScans("publish with a create grant", err)
+		// The fourth step finds the members that were lost before the commit.
+		requireFewScans("publish with a create grant", 4, err)
 		_, err = f.store.DeletePrefix(f.ctx, bucket, "run", client.DeletePrefixOptions{})
-		requireFewScans("removal", err)
+		requireFewScans("removal", 3, err)
 	})
 }
 
