@@ -18,6 +18,7 @@ import (
 func writeConclusiveRun(t *testing.T) (directory, path string) {
 	directory = writeRun(t, fstest.MapFS{"reads": {Data: []byte("ACGT")}})
 	path = filepath.Join(directory, "reads")
+	syncFile(t, path)
 	state, err := localfile.ReadState(path)
 	require.NoError(t, err)
 	if !state.HasLocalClock() {
@@ -90,6 +91,8 @@ func checkRepeatedPublishOfMappedFile(t *testing.T, directory, path string) {
 		require.NoError(t, err)
 		require.NoError(t, instrument.WaitForClockTick(directory))
 		mapping[1] = 'T'
+		// The second call then finds no dirty page.
+		syncFile(t, path)
 		_, err = f.publishRun(directory, "run")
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 	})

@@ -26,7 +26,8 @@ func TestPublishRecordsTheFinalModes(t *testing.T) {
 			directory := writeRun(t, newRunFiles("lane/reads", "ACGT"))
 			writeMarker(t, directory)
 			changeModes := sync.OnceFunc(func() {
-				assert.NoError(t, errors.Join(os.Chmod(directory+"/lane/reads", 0o440), os.Chmod(directory+"/lane", 0o710)))
+				assert.NoError(t, os.Chmod(directory+"/lane/reads", 0o440))
+				assert.NoError(t, os.Chmod(directory+"/lane", 0o710))
 			})
 			options := client.PublishOptions{Until: until, Progress: func(progress client.Progress) {
 				if progress.DoneFileCount == progress.TotalFileCount {
@@ -75,15 +76,30 @@ func TestPublishUntilRefusesTheNextRun(t *testing.T) {
 	}
 }
 
-func TestPublishUntilRefusesADirectoryThatHasLostAllItsFiles(t *testing.T) {
+// anonymousFileSystem reports no birth time.
+type anonymousFileSystem struct{ fuse.RawFileSystem }
+
+func (anonymousFileSystem) Statx(<-chan struct{}, *fuse.StatxIn, *fuse.StatxOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+// mountWithoutIdentities returns a view of directory in which that cannot be told from another one.
+func mountWithoutIdentities(t *testing.T, directory string) string {
+	root, err := fusefs.NewLoopbackRoot(directory)
+	require.NoError(t, err)
+	return mountRawFileSystem(t, anonymousFileSystem{fusefs.NewNodeFS(root, &fusefs.Options{})})
+}
+
+func TestPublishUntilRefusesAShareThatHasLostAllItsFiles(t *testing.T) {
 	for name, test := range map[string]struct {
 		emptyDuration time.Duration
 		nextPaths     []string
 	}{"between two scans": {0, []string{"RunInfo.xml"}}, "same names": {settleTime, []string{"RunInfo.xml", "reads"}}} {
 		t.Run(name, func(t *testing.T) {
+			directory := writeRun(t, newRunFiles("RunInfo.xml", "first", "reads", "ACGT"))
+			mountPoint := mountWithoutIdentities(t, directory)
 			runInCluster(t, func(t *testing.T, f *fixture) {
-				directory := writeRun(t, newRunFiles("RunInfo.xml", "first", "reads", "ACGT"))
-				p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
+				p := f.startPublisher(f.store, bucket, mountPoint, client.PublishOptions{})
 				time.Sleep(settleTime + time.Millisecond)
 				require.NoError(t, errors.Join(os.Remove(directory+"/RunInfo.xml"), os.Remove(directory+"/reads")))
 				time.Sleep(test.emptyDuration)
@@ -100,9 +116,10 @@ func TestPublishUntilRefusesADirectoryThatHasLostAllItsFiles(t *testing.T) {
 }
 
 func TestPublishUntilFollowsTheRenamingOfAllItsFiles(t *testing.T) {
+	directory := writeRun(t, newRunFiles("partial/RunInfo.xml", "first", "partial/reads", "ACGT"))
+	mountPoint := mountWithoutIdentities(t, directory)
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		directory := writeRun(t, newRunFiles("partial/RunInfo.xml", "first", "partial/reads", "ACGT"))
-		p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
+		p := f.startPublisher(f.store, bucket, mountPoint, client.PublishOptions{})
 		time.Sleep(settleTime)
 		require.NoError(t, os.Rename(directory+"/partial", directory+"/final"))
 		writeMarker(t, directory)
@@ -158,7 +175,7 @@ func TestPublishUntilOutlastsAnOutageOfItsSourceAfterTheMarker(t *testing.T) {
 	require.NoError(t, err)
 	var isFailing atomic.Bool
 	mountPoint := mountRawFileSystem(t, failingFileSystem{fusefs.NewNodeFS(root, &fusefs.Options{}), &isFailing})
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	runInCluster(t, func(_ *testing.T, f *fixture) {
 		isFailing.Store(true)
 		p := f.startPublisher(f.store, bucket, mountPoint, client.PublishOptions{})
 		time.Sleep(settleTime)

@@ -122,6 +122,7 @@ func TestPublishUntilDetectsWritesThroughAMapping(t *testing.T) {
 				mapping[0]++
 				if isUnmapped {
 					require.NoError(t, syscall.Munmap(mapping))
+					syncFile(t, filepath.Join(directory, "reads"))
 				} else {
 					defer func() { require.NoError(t, syscall.Munmap(mapping)) }()
 				}

@@ -87,6 +87,13 @@ func writeAt(t *testing.T, path string, offset int64, size int) {
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
+// syncFile cleans the pages of a file, which a publisher would otherwise read again whatever its state.
+func syncFile(t *testing.T, path string) {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(file.Sync(), file.Close()))
+}
+
 func writeMarker(t *testing.T, directory string) {
 	writeAt(t, filepath.Join(directory, instrument.MarkerName), 0, 0)
 }
@@ -172,11 +179,16 @@ func TestPublishUntilUploadsOnlyTheChangedPartsOfALargeFile(t *testing.T) {
 func TestPublishUntilDetectsChangesThatKeepSizeAndTime(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		directory := writeRun(t, generateStagedRun())
+		changedNames := []string{"reads", "tiles/7"}
+		for _, name := range changedNames {
+			syncFile(t, filepath.Join(directory, name))
+		}
 		p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
 		time.Sleep(settleTime)
 		require.EqualValues(t, 31, f.listRunUploads(bucket)[0].FileCount)
-		for _, name := range []string{"reads", "tiles/7"} {
+		for _, name := range changedNames {
 			require.NoError(t, overwriteKeepingModificationTime(filepath.Join(directory, name)))
+			syncFile(t, filepath.Join(directory, name))
 		}
 		require.NoError(t, os.Remove(filepath.Join(directory, "tiles/8")))
 		writeMarker(t, directory)

@@ -5,10 +5,12 @@ Found by a tester (a model). The directory was renamed just after its marker, or
 **Cause.** Nothing identified the directory before a search had seen the marker, and a failed upload discarded a marker that had been seen.
 
 **Fix.** A monitor runs for the whole call, and keeps what it has seen. The call fails if the directory's inode number or birth time changes, if inotify shows a marker that was removed before other entries were created,
-or if all files of a directory with two or more are gone.
+or, where directories have neither, if all files of one with two or more are gone at once.
 
-**Limit.** A run that overwrites the previous one file by file is indistinguishable from its changes, unless the marker was seen.
+**Rejected.** The last rule on every file system: it failed 7 publishers in 39 runs of an instrument that deletes files at random.
 
-**Cost.** An instrument that deletes all its files and starts again now ends the command.
+**Limit.** A run that ends without a marker, and whose directory is reused, is indistinguishable from one that changes.
 
-**Test.** `TestPublishUntilRefusesTheNextRun`, `TestPublishUntilRefusesADirectoryThatHasLostAllItsFiles`, `TestPublishUntilFollowsTheRenamingOfAllItsFiles`.
+**Cost.** On such a share, an instrument that deletes all its files and starts again now ends the command.
+
+**Test.** `TestPublishUntilRefusesTheNextRun`, `TestPublishUntilRefusesAShareThatHasLostAllItsFiles`, `TestPublishUntilFollowsTheRenamingOfAllItsFiles`.

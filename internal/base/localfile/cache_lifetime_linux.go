@@ -29,7 +29,8 @@ var (
 		optionNames: []string{"attr_timeout", "entry_timeout", "negative_timeout"}, defaultLifetime: time.Second,
 	}
 	kernelCache = cacheSetting{
-		optionNames: []string{"actimeo", "acregmax", "acdirmax"}, defaultLifetime: time.Minute, replacingOption: "actimeo",
+		optionNames:     []string{"actimeo", "acregmax", "acdirmax"},
+		defaultLifetime: time.Minute, replacingOption: "actimeo",
 	}
 	// daemonCaches holds the layers of each known FUSE file system.
 	daemonCaches = map[string][]cacheSetting{

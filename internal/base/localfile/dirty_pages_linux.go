@@ -29,6 +29,9 @@ func cleanPages(descriptor uintptr, inode inodeState, maxDirtyBytes int64) (isCl
 		_, _ = unix.Seek(int(descriptor), math.MaxInt64, unix.SEEK_DATA)
 	}
 	dirtyBytes := countDirtyBytes(descriptor)
+	if (dirtyBytes == unknownDirtyBytes) && (maxDirtyBytes >= minLargeFileBytes/maxWritebackDivisor) {
+		maxDirtyBytes = unknownDirtyBytes
+	}
 	if (dirtyBytes == 0) || (dirtyBytes > maxDirtyBytes) {
 		return dirtyBytes == 0
 	}

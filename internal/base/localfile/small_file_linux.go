@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -49,13 +50,15 @@ func (r *StateReader) readLocalState(path string, earlier State) (_ State, isRea
 		isOwned: hasOwnerRights(status.Uid),
 	}
 	cleanFile := func(maxDirtyBytes int64) bool { return cleanPages(uintptr(descriptor), inode, maxDirtyBytes) }
-	return state.addInode(inode, earlier).checkMappings(inode, earlier, 0, cleanFile), true
+	return state.addInode(inode, earlier).checkMappings(inode, earlier, cleanFile), true
 }
 
 // ReadIfUnwritten fills destination, which has the size of s, from the file at path. With isRead, that is the content
-// which the file had at s. Otherwise the content of destination is arbitrary, and nothing is known about the file.
+// which the file had at s or, with MayBeMapped, in two reads since. Otherwise the content of destination is arbitrary,
+// and nothing is known about the file.
 func (s State) ReadIfUnwritten(path string, destination []byte) (isRead bool) {
-	if !s.IsSettled() || (int64(len(destination)) != s.Size) {
+	isConclusive := s.IsSettled() || (s.CanSettle() && !time.Now().Before(s.GetConclusiveTime()))
+	if !isConclusive || (int64(len(destination)) != s.Size) {
 		return false
 	}
 	flags := sourceFlags
@@ -68,11 +71,20 @@ func (s State) ReadIfUnwritten(path string, destination []byte) (isRead bool) {
 		return false
 	}
 	defer unix.Close(descriptor)
-	readCount, err := unix.Pread(descriptor, destination, 0)
-	if (err != nil) || (readCount != len(destination)) {
+	readWhole := func() bool {
+		readCount, err := unix.Pread(descriptor, destination, 0)
+		return (err == nil) && (readCount == len(destination))
+	}
+	if !readWhole() {
 		return false
+	}
+	if s.MayBeMapped {
+		firstHash := xxh3.Hash128(destination)
+		if !readWhole() || (xxh3.Hash128(destination) != firstHash) {
+			return false
+		}
 	}
 	// A write sets the change time before it changes a byte, so a stat after the read reveals it.
 	var status unix.Stat_t
-	return (unix.Fstat(descriptor, &status) == nil) && s.isConfirmedByState(convertStatus(&status))
+	return (unix.Fstat(descriptor, &status) == nil) && !convertStatus(&status).IsChangedSince(s)
 }

@@ -75,20 +75,20 @@ type inodeState struct {
 }
 
 const (
-	// GetState writes back at most this fraction of a recent file, since a second read of the file costs less than more.
+	// At most this fraction of a recent file is written back. Beyond that, it is cheaper to read the file again.
 	maxWritebackDivisor = 8
-	// GetState waits for the timestamp of a file of this size to become conclusive, to avoid its second read.
-	minAwaitedBytes = 64 << 20
+	// A file of this size is not read again only because its timestamp is current, or its dirty pages are unknown.
+	minLargeFileBytes = 64 << 20
 )
 
 // GetState returns the state of file, whose Stat has just returned info.
 func GetState(file *os.File, info fs.FileInfo) State {
 	inode := readInode(file, info)
 	state := convertInfo(info).addInode(inode, State{})
-	if state.Size >= minAwaitedBytes {
+	if state.Size >= minLargeFileBytes {
 		state.WaitForActiveWriter()
 	}
-	return state.checkMappings(inode, State{}, state.Size/maxWritebackDivisor+1, getPageCleaner(file, inode))
+	return state.checkMappings(inode, state, getPageCleaner(file, inode))
 }
 
 func convertInfo(info fs.FileInfo) State {
@@ -115,9 +115,9 @@ func (s State) isRepetitionOf(earlier State) bool {
 type pageCleaner func(maxDirtyBytes int64) (isClean bool)
 
 // checkMappings sets MayBeMapped and settlement. Only a store to a clean page updates the timestamps, so the pages must
-// be clean at a time when that update would be visible. A recent file may still be written, so a first observation
-// writes back at most maxRecentBytes of it.
-func (s State) checkMappings(inode inodeState, earlier State, maxRecentBytes int64, cleanPages pageCleaner) State {
+// be clean at a time when that update would be visible. A recent file may still be written, so it is cleaned only
+// if s repeats earlier.
+func (s State) checkMappings(inode inodeState, earlier State, cleanPages pageCleaner) State {
 	now := time.Now()
 	age := now.Sub(s.GetChangeTime())
 	isRecent := age < getMaxWritebackDelay()
@@ -128,10 +128,10 @@ func (s State) checkMappings(inode inodeState, earlier State, maxRecentBytes int
 	case !inode.stampsEveryWriter:
 		// Another host may have dirty pages, or the timestamps may change only at the writeback.
 		isClean = !isRecent && cleanPages(math.MaxInt64)
-	case !isRecent, s.isRepetitionOf(earlier) && (isOld || !now.Before(s.GetConclusiveTime())):
+	case !isRecent:
 		isClean = cleanPages(math.MaxInt64)
-	case isOld && (maxRecentBytes > 0):
-		isClean = cleanPages(maxRecentBytes)
+	case s.isRepetitionOf(earlier) && (isOld || !now.Before(s.GetConclusiveTime())):
+		isClean = cleanPages(s.Size / maxWritebackDivisor)
 	}
 	s.MayBeMapped = !isClean
 	switch {
@@ -145,14 +145,8 @@ func (s State) checkMappings(inode inodeState, earlier State, maxRecentBytes int
 
 // isConfirmedBy reports whether info alone shows that the file has not been written since s.
 func (s State) isConfirmedBy(info fs.FileInfo) bool {
-	return s.isConfirmedByState(State{
-		Size: info.Size(), ModifiedAt: info.ModTime(),
-		number: GetInodeNumber(info), changedUnixNs: getChangeUnixNs(info),
-	})
-}
-
-// isConfirmedByState uses only the attributes of current that a stat returns.
-func (s State) isConfirmedByState(current State) bool {
+	current := convertInfo(info)
+	current.number, current.changedUnixNs = GetInodeNumber(info), getChangeUnixNs(info)
 	return s.IsSettled() && !current.IsChangedSince(s)
 }
 
@@ -163,7 +157,7 @@ func (s State) GetNextState(file *os.File, info fs.FileInfo) State {
 		return s
 	}
 	inode := readInode(file, info)
-	return convertInfo(info).addInode(inode, s).checkMappings(inode, State{}, 0, getPageCleaner(file, inode))
+	return convertInfo(info).addInode(inode, s).checkMappings(inode, State{}, getPageCleaner(file, inode))
 }
 
 // IsZero reports whether s is the zero State, which describes no file. Each attribute of a file may be zero.
@@ -197,7 +191,7 @@ func (s State) HasChangeTime() bool { return s.hasChangeTime }
 // IsSettled reports whether the conclusive time of s has passed, and a stat will show any later write.
 func (s State) IsSettled() bool { return s.settlement == settled }
 
-// CanSettle reports whether StateReader.ReadNextState will settle s after its conclusive time, if it is unchanged.
+// CanSettle reports whether StateReader.ReadNextState may settle s after its conclusive time, if it is unchanged.
 func (s State) CanSettle() bool { return s.settlement == notYetSettled }
 
 // HasLocalClock reports whether GetChangeTime may be compared with the time of this host.

@@ -38,13 +38,20 @@ func writeSource(t *testing.T) string {
 	return path
 }
 
+// writeCleanSource is writeSource without a dirty page.
+func writeCleanSource(t *testing.T) string {
+	path := writeSource(t)
+	require.NoError(t, syncAndClose(os.Open(path)))
+	return path
+}
+
 func TestSettledStateRevealsEveryLaterWrite(t *testing.T) {
 	writes := map[string]func(t *testing.T, path string, state State){
 		"restored time": func(t *testing.T, path string, state State) {
 			require.NoError(t, os.WriteFile(path, []byte("b"), 0o600))
 			require.NoError(t, os.Chtimes(path, time.Time{}, state.ModifiedAt))
 		},
-		"new mapping of a dirty page": func(t *testing.T, path string, _ State) { mapFile(t, path)[0]++ },
+		"new mapping": func(t *testing.T, path string, _ State) { mapFile(t, path)[0]++ },
 		"other file": func(t *testing.T, path string, state State) {
 			other := writeSource(t)
 			require.NoError(t, os.Chtimes(other, time.Time{}, state.ModifiedAt))
@@ -53,7 +60,7 @@ func TestSettledStateRevealsEveryLaterWrite(t *testing.T) {
 	}
 	for name, write := range writes {
 		t.Run(name, func(t *testing.T) {
-			path := writeSource(t)
+			path := writeCleanSource(t)
 			state := readOldState(t, path)
 			if !state.IsSettled() {
 				t.Skip("the temporary directory is not on ext4, XFS or Btrfs")
@@ -76,19 +83,21 @@ func TestSettledStateRevealsEveryLaterWrite(t *testing.T) {
 
 func TestFileWithADirtyMappingSettlesOnlyOnceAStoreWouldShow(t *testing.T) {
 	path := writeSource(t)
+	require.NoError(t, os.Truncate(path, minLargeFileBytes))
 	mapping := mapFile(t, path)
 	mapping[0]++
 	state, err := ReadState(path)
 	require.NoError(t, err)
 	require.True(t, state.MayBeMapped)
-	require.False(t, state.ReadIfUnwritten(path, make([]byte, 1)))
 	if !state.CanSettle() {
 		t.Skip("the temporary directory is not on ext4, XFS or Btrfs")
 	}
 	state = readOldState(t, path)
 	require.True(t, state.IsSettled())
 	mapping[0]++
-	require.False(t, state.ReadIfUnwritten(path, make([]byte, 1)))
+	next, err := new(StateReader).ReadNextState(path, state)
+	require.NoError(t, err)
+	require.True(t, next.IsChangedSince(state))
 }
 
 // With slow writeback, a page stays dirty for longer than getMaxWritebackDelay.
@@ -133,8 +142,10 @@ func TestObservationsFailNoOpenOfAWriter(t *testing.T) {
 }
 
 func TestStateReaderAgreesWithReadState(t *testing.T) {
-	plainPath, mappedPath, setUserIDPath := writeSource(t), writeSource(t), writeSource(t)
+	plainPath, mappedPath, setUserIDPath := writeCleanSource(t), writeSource(t), writeCleanSource(t)
 	mapFile(t, mappedPath)[0]++
+	// Another program could otherwise sync the page between the two observations.
+	require.NoError(t, syncAndClose(os.Open(mappedPath)))
 	require.NoError(t, os.Chmod(setUserIDPath, os.ModeSetuid|0o700))
 	var reader StateReader
 	// The last two paths are no regular file, and on another file system.
@@ -154,7 +165,7 @@ func TestStateReaderAgreesWithReadState(t *testing.T) {
 func TestFileWithACurrentTimestampIsNotSettled(t *testing.T) {
 	for range 20 {
 		startTime := time.Now()
-		path := writeSource(t)
+		path := writeCleanSource(t)
 		state, err := ReadState(path)
 		require.NoError(t, err)
 		state, err = new(StateReader).ReadNextState(path, state)

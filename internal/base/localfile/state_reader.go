@@ -22,7 +22,7 @@ type StateReader struct {
 }
 
 // ReadNextState is ReadState for a path that had the state earlier, which may be zero. It usually needs only a stat.
-// If the file is unchanged after the conclusive time of earlier, it writes back the file's dirty pages.
+// If the file is unchanged after the conclusive time of earlier, it may write back the file's dirty pages.
 func (r *StateReader) ReadNextState(path string, earlier State) (State, error) {
 	if earlier.IsSettled() {
 		info, err := os.Stat(path)
@@ -52,7 +52,7 @@ func (r *StateReader) readAnyState(path string, earlier State) (State, error) {
 		return State{}, err
 	}
 	state := convertInfo(info).addInode(inode, earlier)
-	return state.checkMappings(inode, earlier, 0, getPageCleaner(file, inode)), nil
+	return state.checkMappings(inode, earlier, getPageCleaner(file, inode)), nil
 }
 
 func (r *StateReader) readAttributes(file *os.File) (fs.FileInfo, inodeState, error) {
@@ -119,6 +119,9 @@ func ReadDirectoryIdentity(path string) (DirectoryIdentity, error) {
 	}
 	return identity, nil
 }
+
+// IsKnown is false if DiffersFrom can never hold.
+func (i DirectoryIdentity) IsKnown() bool { return (i.number != 0) || (i.birthUnixNs != 0) }
 
 // DiffersFrom reports whether the two directories are known to be different ones, even after a new mount.
 func (i DirectoryIdentity) DiffersFrom(other DirectoryIdentity) bool {

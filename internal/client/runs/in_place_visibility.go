@@ -55,8 +55,8 @@ func (p *publication) checkNoDeletedFile(ctx context.Context, keys []string) err
 		case err != nil:
 			return fmt.Errorf("the run is committed, but may lack %q; repeat the command: %w", key, err)
 		}
-		return fmt.Errorf("%w: the run is committed, but %q was deleted meanwhile; upload it again, and repeat the command",
-			objectio.ErrVersionChanged, key)
+		return fmt.Errorf("%w: the run is committed, but %q was deleted meanwhile; "+
+			"upload it again, and repeat the command", objectio.ErrVersionChanged, key)
 	}
 	return nil
 }

@@ -122,6 +122,13 @@ func (m *markerMonitor) getMarkerPath() string {
 
 func (m *markerMonitor) hasSeenMarker() bool { return m.getMarkerPath() != "" }
 
+// hasIdentity reports whether checkDirectory would detect another directory at the path.
+func (m *markerMonitor) hasIdentity() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.identity.IsKnown()
+}
+
 // findMarker searches the directory at parentPath and, if isRecursive is set, those below it.
 // Without a marker, it returns "" and the first error that an outage may explain.
 func (m *markerMonitor) findMarker(ctx context.Context, parentPath string, isRecursive bool) (string, error) {

@@ -142,7 +142,8 @@ func (m *modelFileSystem) readAttributes(entryPath string) (_ modelEntry, exists
 func (m *modelFileSystem) listEntries(directoryPath string) (listing []fuse.DirEntry) {
 	for _, entryPath := range slices.Sorted(maps.Keys(m.entries)) {
 		if (entryPath != "") && (getModelParent(entryPath) == directoryPath) {
-			listing = append(listing, fuse.DirEntry{Name: path.Base(entryPath), Mode: m.entries[entryPath].mode, Ino: 1})
+			mode := m.entries[entryPath].mode
+			listing = append(listing, fuse.DirEntry{Name: path.Base(entryPath), Mode: mode, Ino: 1})
 		}
 	}
 	return listing

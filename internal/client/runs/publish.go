@@ -54,7 +54,7 @@ type publication struct {
 	// sourceID is the result of computeSourceID for the first scan.
 	sourceID uint64
 	// fingerprint is that of the first scan.
-	fingerprint []byte
+	fingerprint sourceFingerprint
 	// waitReport limits the calls of PublishOptions.OnWait.
 	waitReport sync.Once
 	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
@@ -121,18 +121,18 @@ func (p *publication) getFullPath(file ManifestFile) string {
 
 func (p *publication) publishDirectory(ctx context.Context, directory string) (RunInfo, error) {
 	err := p.scanAndValidate(ctx, directory)
+	if err == nil {
+		err = p.scan.settleStates(ctx)
+	}
 	if err != nil {
 		return RunInfo{}, err
 	}
 	return p.publishScan(ctx)
 }
 
-// publishScan requires a valid p.scan.
+// publishScan requires a valid p.scan, after its settleStates.
 func (p *publication) publishScan(ctx context.Context) (RunInfo, error) {
 	err := p.checkFormatSupport(ctx)
-	if err == nil {
-		err = p.scan.settleStates(ctx)
-	}
 	if err != nil {
 		return RunInfo{}, err
 	}
@@ -292,9 +292,9 @@ func (p *publication) restoreRun(ctx context.Context, run RunInfo) error {
 	p.manifest = published
 	p.manifest.Files = p.scan.manifest.Files
 	copy(p.manifest.Files, published.Files)
-	isUnchanged := p.isPublishedFromScan(run.ManifestInfo)
+	isUnchanged := p.fingerprint.matchManifest(run.ManifestInfo)
 	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) (err error) {
-		if !isUnchanged {
+		if !isUnchanged(p.scan.getState(file.GetLocalPath())) {
 			err = p.compareFile(ctx, *file)
 		}
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -146,9 +147,18 @@ func (p *publication) compareChangedFiles(ctx context.Context, changes map[strin
 		func(ctx context.Context, file **ManifestFile) error { return p.verifyContent(ctx, *file) })
 }
 
-// verifyContent reads the file once. That is its second read, and the next scan checks its state.
+// verifyContent reads the file again. The next scan checks its state.
 func (p *publication) verifyContent(ctx context.Context, file *ManifestFile) error {
 	var noDigests objectio.DigestSelection
+	if (file.Size > 0) && (file.Size < objectio.MaxMemberBytes) {
+		content := buffer.Get(int(file.Size))
+		defer content.Release()
+		local := *file
+		isRead := p.scan.readSettledFile(ctx, p.scan.getState(file.GetLocalPath()), &local, noDigests, content.Bytes)
+		if isRead && (local.Checksum == file.Checksum) {
+			return nil
+		}
+	}
 	return p.scan.useFile(ctx, file.GetLocalPath(), noDigests, func(source *objectio.FileSource) error {
 		checksum, err := objectio.ComputeChecksum(ctx, source.File)
 		if (err == nil) && (checksum != file.Checksum) {

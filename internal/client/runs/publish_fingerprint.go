@@ -2,34 +2,50 @@ package runs
 
 import (
 	"encoding/binary"
+	"math"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
 // A repeated Publish reads no file if the manifest was published from the states that it has just scanned.
 // The first call has read each file after the conclusive time of its state, so by the contract of localfile.State
-// each file still has that content. See journal/manifests.md.
+// each file still has that content, unless it may have been mapped. See journal/manifests.md.
 
-// fingerprintMetadataName is the key of bindFingerprint's result in the system metadata of a manifest.
+// fingerprintMetadataName is the key of encodeFingerprint's result in the system metadata of a manifest.
 const fingerprintMetadataName = "cpstore-source-fingerprint"
 
-// computeFingerprint identifies the directory on this host, and the paths and states of its files.
-// It returns nil if a write may leave a state equal.
-func (s *directoryScan) computeFingerprint() []byte {
+// sourceFingerprint identifies a directory on this host, and the paths and states of its files.
+type sourceFingerprint struct {
+	// hash is nil if a write may leave a state equal without a mapping.
+	hash []byte
+	// mappedSinceUnixNs is the earliest change time of a file with State.MayBeMapped, or noMappedFile.
+	mappedSinceUnixNs int64
+}
+
+const noMappedFile = math.MaxInt64
+
+func (s *directoryScan) computeFingerprint() sourceFingerprint {
 	hostName, hostErr := os.Hostname()
 	directory, pathErr := filepath.Abs(s.directory)
 	if (hostErr != nil) || (pathErr != nil) {
-		return nil
+		return sourceFingerprint{}
 	}
 	hasher := xxh3.New()
+	mappedSinceUnixNs := int64(noMappedFile)
 	record := []byte(hostName + "\x00" + directory + "\x00")
 	for index, state := range s.states {
-		if !state.HasChangeTime() || state.MayBeMapped {
-			return nil
+		if !state.HasChangeTime() {
+			return sourceFingerprint{}
+		}
+		if state.MayBeMapped {
+			mappedSinceUnixNs = min(mappedSinceUnixNs, state.GetChangeTime().UnixNano())
 		}
 		path, _ := s.fileIndex.getPath(index)
 		record = binary.AppendUvarint(state.AppendFingerprint(record), state.GetInodeNumber())
@@ -37,17 +53,30 @@ func (s *directoryScan) computeFingerprint() []byte {
 		_, _ = hasher.Write(record) // It never fails.
 		record = record[:0]
 	}
-	fingerprint := hasher.Sum128().Bytes()
-	return fingerprint[:]
+	hash := hasher.Sum128().Bytes()
+	return sourceFingerprint{hash: hash[:], mappedSinceUnixNs: mappedSinceUnixNs}
 }
 
-// bindFingerprint includes the checksum of the manifest, since a program may copy its metadata to other content.
-func bindFingerprint(fingerprint []byte, manifestChecksum objectio.Checksum) string {
-	return objectio.Checksum(xxh3.Hash128(append(manifestChecksum[:], fingerprint...)).Bytes()).String()
+// encodeFingerprint includes the checksum of the manifest, since a program may copy its metadata to other content.
+// For v0.5.0, a result with mappedSinceUnixNs matches no directory.
+func (f sourceFingerprint) encodeFingerprint(manifestChecksum objectio.Checksum) string {
+	encoded := objectio.Checksum(xxh3.Hash128(append(manifestChecksum[:], f.hash...)).Bytes()).String()
+	if f.mappedSinceUnixNs == noMappedFile {
+		return encoded
+	}
+	return encoded + ":" + strconv.FormatInt(f.mappedSinceUnixNs, 10)
 }
 
-// isPublishedFromScan reports whether manifest was published from the files of the first scan.
-func (p *publication) isPublishedFromScan(manifest objectio.ObjectInfo) bool {
+// matchManifest returns a function that reports whether a file of f is known to have its content in manifest.
+func (f sourceFingerprint) matchManifest(manifest objectio.ObjectInfo) (isUnchanged func(localfile.State) bool) {
 	recorded := manifest.SystemMetadata[fingerprintMetadataName]
-	return (p.fingerprint != nil) && (recorded == bindFingerprint(p.fingerprint, manifest.Checksum))
+	f.mappedSinceUnixNs = noMappedFile
+	_, timeText, hasTime := strings.Cut(recorded, ":")
+	if hasTime {
+		f.mappedSinceUnixNs, _ = strconv.ParseInt(timeText, 10, 64) // Invalid text fails the comparison below.
+	}
+	isMatch := (f.hash != nil) && (recorded == f.encodeFingerprint(manifest.Checksum))
+	return func(state localfile.State) bool {
+		return isMatch && !state.MayBeMapped && (state.GetChangeTime().UnixNano() < f.mappedSinceUnixNs)
+	}
 }

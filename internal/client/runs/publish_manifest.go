@@ -30,8 +30,8 @@ func (p *publication) putManifest(
 	if sizeBytes >= minIndexedManifestBytes {
 		metadata[indexMetadataName] = index.encodeIndex(sizeBytes)
 	}
-	if p.fingerprint != nil {
-		metadata[fingerprintMetadataName] = bindFingerprint(p.fingerprint, index.Checksum)
+	if p.fingerprint.hash != nil {
+		metadata[fingerprintMetadataName] = p.fingerprint.encodeFingerprint(index.Checksum)
 	}
 	key := joinKey(p.prefix, ManifestName)
 	options := objectio.PutOptions{Condition: condition, Size: sizeBytes, IsImmutable: true, SystemMetadata: metadata}

@@ -109,7 +109,9 @@ func (s *directoryScan) scanUntilStable(ctx context.Context, compareFiles fileCo
 			// Only a read on each side of the instant shows the content of these. That takes time, so a scan follows.
 			changes = check.hiddenChanges
 		}
-		err = s.settleStates(ctx)
+		if !check.isStable {
+			err = s.settleStates(ctx)
+		}
 		if (err == nil) && (len(changes) > 0) {
 			var contentDifferences []RunProblem
 			contentDifferences, err = compareFiles(ctx, changes)

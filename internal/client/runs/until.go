@@ -68,7 +68,7 @@ func (p *publication) publishUntil(ctx context.Context, directory string) (RunIn
 		return RunInfo{}, err
 	}
 	defer marker.stopMonitor()
-	f := &follower{publication: p, local: local, marker: marker}
+	f := &follower{publication: p, local: local, marker: marker, continuity: runContinuity{marker: marker}}
 	run, err := f.repeatTries(ctx)
 	if (err != nil) && (len(f.unansweredCommits) > 0) {
 		return RunInfo{}, f.explainUnansweredCommit(ctx, err)

@@ -124,6 +124,6 @@ func (f *follower) computeQuietDelay(marker markerTimes) time.Duration {
 	}
 	// The writer may continue with another file.
 	f.changedAt = time.Now()
-	f.reportWarning(fmt.Errorf("the marker was not the last change; waiting until the writer of %q closes it", openPath))
+	f.reportWarning(fmt.Errorf("the marker was not the last change; waiting until %q is closed", openPath))
 	return maxScanInterval
 }

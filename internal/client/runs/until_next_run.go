@@ -6,8 +6,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
-// The next run may begin in the same directory, or on a file system whose directories have no identity. Its sign is
-// that all files of this run are gone. A single file may be a temporary one, so it takes minRunFileCount of them.
+// On a file system whose directories have no identity, the only sign of a replaced directory is that all its files are
+// gone at once. A single file may be a temporary one, so it takes minRunFileCount of them.
 const minRunFileCount = 2
 
 // errFilesReplaced is final, like errDirectoryReplaced.
@@ -16,8 +16,7 @@ var errFilesReplaced = fmt.Errorf("%w: all files have been removed, so the direc
 
 // runContinuity decides whether consecutive scans belong to one run.
 type runContinuity struct {
-	// hasBegun is set once minRunFileCount files have been unchanged in two scans.
-	hasBegun bool
+	marker *markerMonitor
 	// wasEmpty is set if the latest scan had no file, and so has not been passed to the tracker.
 	wasEmpty bool
 }
@@ -25,16 +24,18 @@ type runContinuity struct {
 // checkScan precedes earlier.observeScan. Unless isObserved, that must be omitted, since an empty directory may be
 // a share that is not mounted.
 func (c *runContinuity) checkScan(earlier *tracker, scan *directoryScan) (isObserved bool, _ error) {
+	if c.marker.hasIdentity() {
+		return true, nil
+	}
 	settledCount := 0
-	for index := 0; !c.hasBegun && (index < len(earlier.files)); index++ {
+	for index := 0; (settledCount < minRunFileCount) && (index < len(earlier.files)); index++ {
 		if earlier.files[index].isSettled {
 			settledCount++
 		}
-		c.hasBegun = settledCount >= minRunFileCount
 	}
-	wasEmpty := c.wasEmpty
-	c.wasEmpty = c.hasBegun && (len(scan.states) == 0)
-	if !c.hasBegun || c.wasEmpty || (len(scan.problems) > 0) {
+	hasBegun, wasEmpty := settledCount == minRunFileCount, c.wasEmpty
+	c.wasEmpty = hasBegun && (len(scan.states) == 0)
+	if !hasBegun || c.wasEmpty || (len(scan.problems) > 0) {
 		return !c.wasEmpty, nil
 	}
 	commonCount := 0

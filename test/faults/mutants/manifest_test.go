@@ -11,7 +11,7 @@ func TestEachRuleOfManifestsHasAFailingTest(t *testing.T) {
 			"./client", "TestRepeatedPublishReadsOnlyChangedDirectories",
 		},
 		"no-fingerprint-with-mappings": {
-			substitution{fingerprintPath, " || state.MayBeMapped {", " {"},
+			substitution{fingerprintPath, "if state.MayBeMapped {", "if false {"},
 			"./client", "TestRepeatedPublishDetectsAWriteThroughAMapping",
 		},
 		"index-belongs-to-content": {

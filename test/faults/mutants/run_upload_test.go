@@ -52,7 +52,7 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 		},
 		"stat-after-read": {
 			substitution{
-				"internal/base/localfile/small_file_linux.go", " && s.isConfirmedByState(convertStatus(&status))", "",
+				"internal/base/localfile/small_file_linux.go", " && !convertStatus(&status).IsChangedSince(s)", "",
 			},
 			"./internal/base/localfile", "TestSettledStateRevealsEveryLaterWrite",
 		},
@@ -64,7 +64,11 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			substitution{untilPath, "&& !file.state.HasChangeTime()", "&& false"},
 			"./client", "TestPublishUntilReadsAgainWithoutAChangeTime",
 		},
-		"writeback-precedes-read": {
+		"end-of-mapping": {
+			substitution{runsDirectory + "tracker.go", "state.MayBeMapped != file.state.MayBeMapped", "false"},
+			"./client", "TestPublishUntilDetectsWritesThroughAMapping",
+		},
+		"dirty-pages": {
 			substitution{"internal/base/localfile/dirty_pages_linux.go", "dirtyBytes := countDirtyBytes(descriptor)",
 				"dirtyBytes := int64(0)"},
 			"./client", "TestPublishUntilDetectsWritesThroughAMapping",
