@@ -197,6 +197,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [watch --runs skipped a run from before the upgrade that had lost a file](watch-skips-earlier-runs.md)
 - [A printing watch moved a trigger's cursor past an undelivered run](printing-watch-takes-no-lock.md)
 - [A webhook dropped `Host`, sent comments, and retried on a dead connection](webhook-drops-host.md)
+- [The children of a trigger outlived `--try-timeout`](trigger-child-outlives-timeout.md)
 
 ## Old metadata disks and lost commits
 

@@ -11,8 +11,11 @@ import (
 	"time"
 )
 
-// commandStopTimeout is the time between the SIGTERM and the SIGKILL of a command.
-const commandStopTimeout = 10 * time.Second
+const (
+	// commandStopTimeout is the time between the SIGTERM and the SIGKILL of a command.
+	commandStopTimeout = 10 * time.Second
+	groupPollInterval  = 20 * time.Millisecond
+)
 
 // Command is a Receiver that runs a program for each event, which it passes only in environment variables.
 type Command struct {
@@ -60,13 +63,25 @@ func (c *Command) SendEvent(ctx context.Context, event Event) error {
 		return nil
 	case <-ctx.Done():
 	}
-	terminateProcessGroup(command.Process)
-	select {
-	case <-exited:
-	case <-time.After(commandStopTimeout):
-		killProcessGroup(command.Process)
-		<-exited
-	}
+	stopProcessGroup(command.Process, exited, commandStopTimeout)
 	// A program may handle SIGTERM and exit with 0, although its work is unfinished.
 	return ctx.Err()
+}
+
+// stopProcessGroup sends SIGTERM, and SIGKILL after timeout to whatever remains, also if the leader has exited.
+func stopProcessGroup(leader *os.Process, leaderExited <-chan struct{}, timeout time.Duration) {
+	terminateProcessGroup(leader)
+	deadline := time.Now().Add(timeout)
+	select {
+	case <-leaderExited:
+	case <-time.After(timeout):
+	}
+	for hasGroupMembers(leader) && time.Now().Before(deadline) {
+		time.Sleep(groupPollInterval)
+	}
+	// The ID of an empty group may be reused.
+	if hasGroupMembers(leader) {
+		killProcessGroup(leader)
+	}
+	<-leaderExited
 }

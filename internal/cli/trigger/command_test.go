@@ -4,8 +4,11 @@ package trigger
 
 import (
 	"context"
+	"io"
 	"os"
+	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,4 +26,27 @@ func TestStoppedCommandFailsWhateverItsExitCode(t *testing.T) {
 	script := "trap 'exit 0' TERM; echo; for i in $(seq 1800); do sleep .1; done"
 	command := &Command{Arguments: []string{"sh", "-c", script}, Stdout: writeEnd}
 	require.ErrorIs(t, command.SendEvent(ctx, Event{}), context.Canceled)
+}
+
+func TestStopKillsChildThatOutlivesTheCommand(t *testing.T) {
+	readEnd, writeEnd, err := os.Pipe()
+	require.NoError(t, err)
+	defer readEnd.Close()
+	command := exec.Command("sh", "-c", `sh -c "trap '' TERM; echo; sleep 120; echo survived"; true`)
+	command.Stdout = writeEnd
+	command.SysProcAttr = newProcessAttributes()
+	require.NoError(t, command.Start())
+	require.NoError(t, writeEnd.Close())
+	_, err = readEnd.Read(make([]byte, 1))
+	require.NoError(t, err)
+	exited := make(chan struct{})
+	go func() {
+		_ = command.Wait() // It reports the SIGTERM.
+		close(exited)
+	}()
+
+	stopProcessGroup(command.Process, exited, time.Second)
+	output, err := io.ReadAll(readEnd)
+	require.NoError(t, err)
+	require.Empty(t, string(output))
 }

@@ -24,3 +24,5 @@ func newProcessAttributes() *syscall.SysProcAttr {
 // terminateProcessGroup and killProcessGroup ignore a group that has already exited.
 func terminateProcessGroup(leader *os.Process) { _ = syscall.Kill(-leader.Pid, syscall.SIGTERM) }
 func killProcessGroup(leader *os.Process)      { _ = syscall.Kill(-leader.Pid, syscall.SIGKILL) }
+
+func hasGroupMembers(leader *os.Process) bool { return syscall.Kill(-leader.Pid, 0) == nil }

@@ -22,3 +22,6 @@ func newProcessAttributes() *syscall.SysProcAttr {
 // Windows has no SIGTERM, and terminates single processes.
 func terminateProcessGroup(leader *os.Process) { _ = leader.Kill() }
 func killProcessGroup(leader *os.Process)      { _ = leader.Kill() }
+
+// hasGroupMembers is false, since terminateProcessGroup has killed the only known member.
+func hasGroupMembers(*os.Process) bool { return false }

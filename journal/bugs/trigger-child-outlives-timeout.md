@@ -1,0 +1,9 @@
+# The children of a trigger outlived `--try-timeout`
+
+A tester (a model) ran a script whose child ignores SIGTERM. The children of three tries then worked on one run at the same time.
+
+**Cause.** The watch sent SIGKILL only if the group's leader was still running after 10 s.
+
+**Fix.** It waits until the process group is empty, and kills what remains after 10 s.
+
+**Test.** `TestStopKillsChildThatOutlivesTheCommand`.
