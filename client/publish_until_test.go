@@ -468,10 +468,25 @@ func TestPublishUntilReportsARefusalAfterACommitThatNeverArrived(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		directory := t.TempDir()
 		p := f.startPublisherThatLosesItsCommit(directory, false)
-		require.NoError(t, os.Remove(filepath.Join(directory, instrument.MarkerName)))
+		f.putData("run/manifest.json", []byte("another program's file"))
 		f.Network.Heal()
 		p.done.Wait()
-		require.ErrorIs(t, p.err, client.ErrFileChanged)
+		require.ErrorIs(t, p.err, client.ErrPreconditionFailed)
 		require.NotErrorIs(t, p.err, client.ErrOutcomeUnknown)
+	})
+}
+
+func TestPublishUntilCommitsTheVerifiedStateAfterAnOutage(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		p := f.startPublisherThatLosesItsCommit(directory, false)
+		// The files are visible, and accept no other content.
+		writeAt(t, filepath.Join(directory, "reads"), 0, 200)
+		f.Network.Heal()
+		p.done.Wait()
+		require.NoError(t, p.err)
+		run, err := f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
+		require.NoError(t, err)
+		require.EqualValues(t, 100, run.Manifest.Files[1].Size)
 	})
 }

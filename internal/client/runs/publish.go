@@ -59,11 +59,11 @@ type publication struct {
 	waitReport sync.Once
 	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
 	hasLostRace bool
-	// isStored is set once the files of manifest have been uploaded or found.
+	// isStored is set once the files of manifest have been uploaded, staged or found.
 	isStored bool
 	// stager is set if the files stay invisible until all are uploaded.
 	stager *stager
-	// isDirectoryVerified is set once those files are being committed. A later change of the directory is ignored.
+	// isDirectoryVerified is set once those files may be committed. A later change of the directory is ignored.
 	isDirectoryVerified bool
 	// writtenVersions corresponds to the states of scan. It holds the version that was written since the latest intent,
 	// and so needs no renewal, or 0.
@@ -143,7 +143,11 @@ func (p *publication) publishScan(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	var run RunInfo
+	return p.commitScan(ctx)
+}
+
+// commitScan continues publishScan, also after its failure.
+func (p *publication) commitScan(ctx context.Context) (run RunInfo, err error) {
 	err = p.client.retryCommit(ctx, func() (err error) {
 		run, err = p.commitRunWhenUnclaimed(ctx)
 		return err
@@ -223,7 +227,10 @@ func (p *publication) createRun(ctx context.Context, condition objectio.Conditio
 		}
 		p.isStored = true
 	}
-	err := p.protectFiles(ctx)
+	err := p.commitStagedFiles(ctx)
+	if err == nil {
+		err = p.protectFiles(ctx)
+	}
 	if err != nil {
 		return RunInfo{}, err
 	}

@@ -88,8 +88,8 @@ func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, r
 	return nil
 }
 
-// commitStagedFiles completes p.manifest after stageFileList, or finds conflicts.
-func (p *publication) commitStagedFiles(ctx context.Context) error {
+// verifyStagedFiles fixes the content of the run after stageFileList.
+func (p *publication) verifyStagedFiles(ctx context.Context) error {
 	err := p.verifyDirectory(ctx)
 	if err == nil {
 		err = p.stager.upload.ForgetLostMembers(ctx)
@@ -104,14 +104,16 @@ func (p *publication) commitStagedFiles(ctx context.Context) error {
 	}
 	p.scan.updateAttributes()
 	p.isDirectoryVerified = true
-	err = forEachWindow(p.manifest.Files, func(window []ManifestFile) error { return p.commitMembers(ctx, window) })
-	isUncommitted := func(file ManifestFile) bool { return file.Version == 0 }
-	if (err != nil) || !slices.ContainsFunc(p.manifest.Files, isUncommitted) {
-		return err
+	return nil
+}
+
+// commitStagedFiles may be repeated. It leaves to protectFiles each file whose member is lost or whose key is taken,
+// as by an earlier try, since that compares an object with its entry, and not with the local file.
+func (p *publication) commitStagedFiles(ctx context.Context) error {
+	if !p.isDirectoryVerified {
+		return nil
 	}
-	// A member was lost just now, or its key was taken. The local file still has the verified state, or fails its read.
-	p.isResumed.Store(true)
-	return p.storeFileList(ctx, p.manifest.Files, nil)
+	return forEachWindow(p.manifest.Files, func(window []ManifestFile) error { return p.commitMembers(ctx, window) })
 }
 
 // commitMembers sets the version of each staged file of window that it has committed.
@@ -119,7 +121,7 @@ func (p *publication) commitMembers(ctx context.Context, window []ManifestFile) 
 	var files []*ManifestFile
 	var commits []objectio.MemberCommit
 	for index, file := range window {
-		if file.Version != 0 {
+		if (file.Version != 0) || !p.stager.isStaged(file) {
 			continue
 		}
 		commit := objectio.MemberCommit{Key: joinKey(p.prefix, file.Path), Content: file.getContent()}

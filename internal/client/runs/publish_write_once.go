@@ -35,7 +35,7 @@ func (p *publication) storeFinalFiles(ctx context.Context) error {
 	if (err != nil) || (p.stager == nil) {
 		return err
 	}
-	return p.commitStagedFiles(ctx)
+	return p.verifyStagedFiles(ctx)
 }
 
 // storedFile is a file whose key has an object.

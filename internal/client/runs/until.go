@@ -94,6 +94,8 @@ func (f *follower) repeatTries(ctx context.Context) (run RunInfo, err error) {
 		}
 		if (f.stager != nil) && errors.Is(err, objectio.ErrFileChanged) {
 			f.stager.forgetEntries(func(file *trackedFile) bool { return file.state.MayBeMapped })
+			// A file that must be uploaded again no longer has its verified content.
+			f.isDirectoryVerified = false
 			f.quietPeriod = max(f.quietPeriod, lateChangeQuietPeriod)
 		}
 		err = async.Sleep(ctx, async.ComputeBackoff(retryIndex, markerPollInterval, maxRetryDelay))
@@ -182,6 +184,14 @@ func (f *follower) reportWarning(err error) {
 
 // followAndPublish is one try. Each begins with what the earlier ones have staged.
 func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
+	if f.isDirectoryVerified {
+		// Files of that state may be visible, and a later one could never replace them.
+		err := f.stager.upload.ForgetLostMembers(ctx)
+		if err != nil {
+			return RunInfo{}, err
+		}
+		return f.commitScan(ctx)
+	}
 	err := f.marker.checkDirectory()
 	hasSeenMarker := f.marker.hasSeenMarker()
 	if (err == nil) && !hasSeenMarker {
