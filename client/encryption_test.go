@@ -149,7 +149,7 @@ func TestReaderWithoutSpansIsRefusedOnlyForEncryptedBytes(t *testing.T) {
 		}
 		lookUp := func(key string, length uint64) (*protocol.LookupResponse, error) {
 			request := &protocol.LookupRequest{BucketId: bucketID, Key: key, Length: length}
-			return router.CallLookup(f.ctx, getShardID(key), request, nil)
+			return router.CallLookup(f.ctx, getShardID(key), request, nil, nil)
 		}
 		response, err := lookUp("plaintext", 1)
 		require.NoError(t, err)

@@ -43,7 +43,7 @@ func (s *Server) authorizeListing(
 
 // beginListing checks the limits of an authorized listing and confirms its shards. It may reorder shardIDs.
 func (s *Server) beginListing(
-	ctx context.Context, shardIDs []protocol.ShardID, limit uint32, keyFieldSizes ...int,
+	ctx context.Context, call *rpc.Call, shardIDs []protocol.ShardID, limit uint32, keyFieldSizes ...int,
 ) ([]shardRead, []*protocol.Redirect, error) {
 	// A bound that follows a key or a common prefix is longer than the key.
 	size := slices.Max(keyFieldSizes)
@@ -53,7 +53,7 @@ func (s *Server) beginListing(
 			limit, size, 2*protocol.MaxKeyBytes)
 	}
 	slices.Sort(shardIDs)
-	return s.confirmShards(ctx, slices.Compact(shardIDs))
+	return s.confirmScanShards(ctx, call, slices.Compact(shardIDs))
 }
 
 // iteratorOpener returns one shard's iterator for a listing.
@@ -94,7 +94,7 @@ func (s *Server) serveListing(
 	if err != nil {
 		return nil, err
 	}
-	reads, redirects, err := s.beginListing(ctx, request.ShardIds, request.Limit,
+	reads, redirects, err := s.beginListing(ctx, call, request.ShardIds, request.Limit,
 		len(request.Prefix), len(request.Start), len(request.Delimiter))
 	if err != nil {
 		return nil, err
@@ -222,7 +222,7 @@ func (s *Server) handleListUploads(
 	if err != nil {
 		return nil, err
 	}
-	reads, redirects, err := s.beginListing(ctx, request.ShardIds, request.Limit,
+	reads, redirects, err := s.beginListing(ctx, call, request.ShardIds, request.Limit,
 		len(request.Prefix), len(request.AfterKey), len(request.AfterUploadId))
 	if err != nil {
 		return nil, err

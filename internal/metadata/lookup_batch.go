@@ -29,7 +29,7 @@ func (s *Server) handleLookupBatch(
 		indexesByShard[state.id] = append(indexesByShard[state.id], index)
 	}
 	scan := &shardScan{workBytes: estimateLookupBatchBytes(request)}
-	scan.reads, scan.redirects, err = s.confirmShards(ctx, slices.Collect(maps.Keys(indexesByShard)))
+	scan.reads, scan.redirects, err = s.confirmScanShards(ctx, call, slices.Collect(maps.Keys(indexesByShard)))
 	if err != nil {
 		return nil, err
 	}

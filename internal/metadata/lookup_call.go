@@ -136,7 +136,13 @@ func (c *lookupCall) allowsProvisionalRead() bool {
 	return true
 }
 
-func (c *lookupCall) confirmLeadership() { c.server.host.ConfirmRowRead(c.shard.id, c.readRows) }
+func (c *lookupCall) confirmLeadership() {
+	endWait := c.server.shards.monitorShards(c.call, c.shard.id)
+	c.server.host.ConfirmRowRead(c.shard.id, func(err error) {
+		endWait(err)
+		c.readRows(err)
+	})
+}
 
 // readRows continues in finishReads, unless the Raft host reports err.
 func (c *lookupCall) readRows(err error) {

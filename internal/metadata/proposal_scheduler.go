@@ -22,10 +22,19 @@ type proposalScheduler struct {
 
 // scheduleRequest does not block. It answers call once request has been applied or refused.
 func (s *proposalScheduler) scheduleRequest(call *rpc.Call, request *protocol.ProposeRequest) {
+	shards := s.proposer.shards
+	endWait := shards.monitorShards(call, request.ShardId)
+	answer := func(result *protocol.CommandResult, err error) {
+		if err == nil {
+			shards[request.ShardId].recordProgress()
+		}
+		endWait(err)
+		sendReply(call, result, err)
+	}
 	command := request.Command
 	condition := cmp.Or(command.GetCommit().GetCondition(), command.GetDelete().GetCondition())
 	if condition.GetIfVersion() == 0 && condition.GetIfEtag() == "" {
-		s.queueProposal(call, request)
+		s.queueProposal(call, request, answer)
 		return
 	}
 	s.swaps.submitSwap(swapRequest{
@@ -34,12 +43,12 @@ func (s *proposalScheduler) scheduleRequest(call *rpc.Call, request *protocol.Pr
 		writer:          call.Context(),
 		deadline:        call.GetDeadline(),
 		propose:         func(done resultFunction) { s.proposer.proposeRequest(request, done) },
-		reply:           func(result *protocol.CommandResult, err error) { sendReply(call, result, err) },
+		reply:           answer,
 	})
 }
 
-// queueProposal proposes request once it has a slot in the proposal queue, and answers call.
-func (s *proposalScheduler) queueProposal(call *rpc.Call, request *protocol.ProposeRequest) {
+// queueProposal proposes request once it has a slot in the proposal queue, and calls answer.
+func (s *proposalScheduler) queueProposal(call *rpc.Call, request *protocol.ProposeRequest, answer resultFunction) {
 	keyID := call.GetQueueKeyID(request.ClientKeyId)
 	s.proposals.StartRequest(keyID, func() {
 		startTime := time.Now()
@@ -54,7 +63,7 @@ func (s *proposalScheduler) queueProposal(call *rpc.Call, request *protocol.Prop
 				caller := call.GetCaller(request.Caller)
 				err = s.recordRead(caller, readAction, command.BucketId, command.Key, result.Lookup.Object)
 			}
-			sendReply(call, result, err)
+			answer(result, err)
 		}
 		err := call.CheckDeadline()
 		if err != nil {

@@ -47,7 +47,7 @@ func (s *Server) runShardListing(
 	query func(*shard.Shard) error,
 ) (err error) {
 	scan := &shardScan{workBytes: iteratorBytes + estimatePageBytes(protocol.MaxListEntries)}
-	scan.reads, scan.redirects, err = s.confirmShards(ctx, []protocol.ShardID{shardID})
+	scan.reads, scan.redirects, err = s.confirmScanShards(ctx, call, []protocol.ShardID{shardID})
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (s *Server) listMemberPages(
 	}
 	const maxMemberCount = maxListedMemberCount + protocol.MaxListEntries
 	scan := &shardScan{workBytes: iteratorBytes + maxMemberCount*(decodedRowBytes+protocol.MaxKeyBytes)}
-	scan.reads, scan.redirects, err = s.confirmShards(ctx, request.ShardIds)
+	scan.reads, scan.redirects, err = s.confirmScanShards(ctx, call, request.ShardIds)
 	if err != nil {
 		return nil, err
 	}

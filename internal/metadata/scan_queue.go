@@ -49,14 +49,14 @@ func newScanQueues() scanQueues {
 	}
 }
 
-// newScanJob returns a job without progress reports.
 func newScanJob(call *rpc.Call, workBytes int) admission.Job {
 	return admission.Job{
 		Caller: call, RequestBytes: call.GetChargedBytes() + handlerStackBytes, WorkBytes: int64(workBytes),
+		ReportProgress: call.SendProgress,
 	}
 }
 
-// shardScan is a foreground job that reads the result of Server.confirmShards.
+// shardScan is a foreground job that reads the result of Server.confirmScanShards.
 type shardScan struct {
 	reads     []shardRead
 	redirects []*protocol.Redirect
@@ -65,15 +65,22 @@ type shardScan struct {
 	readShards func(reads []shardRead, yield func() error) error
 }
 
-// runShardScan runs scan in class, and sends an empty partial reply whenever the class has made progress. It moves
-// each shard whose leadership has changed since its confirmation to scan.redirects, and answers for the others.
+// confirmScanShards is confirmShards with progress reports to call.
+func (s *Server) confirmScanShards(ctx context.Context, call *rpc.Call, shardIDs []protocol.ShardID) (
+	reads []shardRead, redirects []*protocol.Redirect, err error,
+) {
+	endWait := s.shards.monitorShards(call, shardIDs...)
+	defer endWait(nil)
+	return s.confirmShards(ctx, shardIDs)
+}
+
+// runShardScan runs scan in class. It moves each shard whose leadership has changed since its confirmation to
+// scan.redirects, and answers for the others.
 func (s *Server) runShardScan(ctx context.Context, call *rpc.Call, class *admission.JobClass, scan *shardScan) error {
 	if len(scan.reads) == 0 {
 		return scan.readShards(nil, nil) // A hung disk may hold every slot.
 	}
-	job := newScanJob(call, scan.workBytes)
-	job.ReportProgress = func() { call.SendPartialReply(&protocol.Empty{}) }
-	return class.RunJob(ctx, job, func(yield func() error) error {
+	return class.RunJob(ctx, newScanJob(call, scan.workBytes), func(yield func() error) error {
 		s.redirectMovedShards(scan)
 		for {
 			var err, yieldErr error

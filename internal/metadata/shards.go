@@ -18,10 +18,12 @@ type shardState struct {
 	machine atomic.Pointer[shard.Shard]
 	// leadershipChangeCount is odd while the server leads the shard.
 	leadershipChangeCount atomic.Uint64
-	waiters               waiterSet
-	lookups               shardLookups
-	clock                 shardClock
-	deletes               deleteProgress
+	// progressTime is when a proposal last succeeded, in nanoseconds since progressOrigin, or 0.
+	progressTime atomic.Int64
+	waiters      waiterSet
+	lookups      shardLookups
+	clock        shardClock
+	deletes      deleteProgress
 }
 
 func (state *shardState) isLeader() bool { return state.leadershipChangeCount.Load()%2 == 1 }

@@ -27,6 +27,7 @@ type Method int32
 
 const (
 	Method_METHOD_UNSPECIFIED Method = 0
+	Method_REPORT_PROGRESS    Method = 254 // From v0.6.0. It marks a provisional frame without a body.
 	Method_CANCEL_CALL        Method = 255 // From v0.6.0. One-way, with the call's ID and no body.
 	// Storage servers.
 	Method_WRITE_FRAGMENT    Method = 1
@@ -118,6 +119,7 @@ const (
 var (
 	Method_name = map[int32]string{
 		0:   "METHOD_UNSPECIFIED",
+		254: "REPORT_PROGRESS",
 		255: "CANCEL_CALL",
 		1:   "WRITE_FRAGMENT",
 		2:   "READ_FRAGMENT",
@@ -198,6 +200,7 @@ var (
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":    0,
+		"REPORT_PROGRESS":       254,
 		"CANCEL_CALL":           255,
 		"WRITE_FRAGMENT":        1,
 		"READ_FRAGMENT":         2,
@@ -1348,9 +1351,10 @@ const file_rpc_proto_rawDesc = "" +
 	"bucketName\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
 	"\toperation\x18\x04 \x01(\tR\toperation\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason*\xf7\v\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason*\x8d\f\n" +
 	"\x06Method\x12\x16\n" +
-	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x0fREPORT_PROGRESS\x10\xfe\x01\x12\x10\n" +
 	"\vCANCEL_CALL\x10\xff\x01\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
 	"\rREAD_FRAGMENT\x10\x02\x12\x14\n" +

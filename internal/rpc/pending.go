@@ -26,7 +26,8 @@ type Pending struct {
 	connection    *clientConnection
 	id            uint64
 	connectDelay  time.Duration
-	// onProvisional may be nil.
+	// onProgress and onProvisional may be nil.
+	onProgress    func()
 	onProvisional func(message []byte)
 	// startTime is set only with callLog.
 	callLog   *tracing.CallLog

@@ -1,22 +1,24 @@
 package rpc
 
+import "github.com/curlew-genomics/cpstore/internal/protocol"
+
 // SendProvisional sends message to the caller's Request.OnProvisional. It may be called once, before the call is
 // answered, and only if the request asked for it.
 // The message is a hint, and is dropped if the connection has a backlog of replies.
-func (c *Call) SendProvisional(message Message) { c.sendProvisional(message, flushAsync) }
+func (c *Call) SendProvisional(message Message) { c.sendProvisional(0, message, flushAsync) }
 
 // SendPartialReply is SendProvisional for a call that stays open, and may be repeated. The caller receives the
 // messages in order and before the answer, unless the call fails. It refuses a large message.
 func (c *Call) SendPartialReply(message Message) (isSent bool) {
-	return (message.SizeVT() <= smallReplyBytes) && c.sendProvisional(message, flushInline)
+	return (message.SizeVT() <= smallReplyBytes) && c.sendProvisional(0, message, flushInline)
 }
 
-func (c *Call) sendProvisional(message Message, mode flushMode) (isSent bool) {
+func (c *Call) sendProvisional(method protocol.Method, message Message, mode flushMode) (isSent bool) {
 	if c.isOneWay || (c.connection.sender.queuedBytes.Load() > maxInlineBytes) {
 		return false
 	}
 	f := new(frame)
-	err := f.encode(prefix{kind: kindProvisional, callID: c.id}, message, nil, true)
+	err := f.encode(prefix{kind: kindProvisional, method: method, callID: c.id}, message, nil, true)
 	if err != nil {
 		return false
 	}
@@ -25,11 +27,17 @@ func (c *Call) sendProvisional(message Message, mode flushMode) (isSent bool) {
 }
 
 // deliverProvisional ignores a message for a call that has ended.
-func (c *clientConnection) deliverProvisional(callID uint64, message []byte) {
+func (c *clientConnection) deliverProvisional(p prefix, message []byte) {
 	c.mutex.Lock()
-	pending := c.calls[callID]
+	pending := c.calls[p.callID]
 	c.mutex.Unlock()
-	if pending != nil && pending.onProvisional != nil {
+	switch {
+	case pending == nil:
+	case p.method == protocol.Method_REPORT_PROGRESS:
+		if pending.onProgress != nil {
+			pending.onProgress()
+		}
+	case pending.onProvisional != nil:
 		pending.onProvisional(message)
 	}
 }

@@ -221,7 +221,12 @@ func (c *Client) proposeToShard(
 	call.CallLog = tracing.NewCallLog(ctx)
 	span := tracing.StartSpan(ctx, getStageName(command))
 	defer span.EndWait(call.CallLog)
-	return result, c.callGroup(ctx, request.ShardId, call, undecided)
+	return result, c.runLogStep(ctx, undecided, func(ctx context.Context, onProgress func()) error {
+		call.OnProgress = onProgress
+		err := c.router.CallGroup(ctx, shardID, call)
+		c.fullShards.recordResult(shardID, err)
+		return err
+	})
 }
 
 func getStageName(command *protocol.Command) string {

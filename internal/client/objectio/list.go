@@ -200,7 +200,7 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protoco
 	var mutex sync.Mutex
 	// Entries above the last one of a truncated page may have unseen predecessors.
 	var bounds []Entry
-	err = c.runQueuedStep(ctx, step, bucketID, allShardIDs,
+	err = c.runQueuedStep(ctx, bucketID, allShardIDs,
 		func(send sendFunction, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 			page, err := fetchPage(send, shardIDs)
 			if err != nil {

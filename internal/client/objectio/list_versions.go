@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -124,7 +123,7 @@ func (c *Client) fetchKeyVersions(ctx context.Context, t Target, limit int, endS
 		err := send(protocol.Method_LIST_VERSIONS, request, response)
 		return response.Redirects, err
 	}
-	err = c.runQueuedStep(ctx, admission.Step{}, t.bucketID, request.ShardIds, query)
+	err = c.runQueuedStep(ctx, t.bucketID, request.ShardIds, query)
 	if err != nil {
 		return VersionPage{}, err
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -23,6 +25,22 @@ func (c *Client) runProgressStep(
 	timeout := newProgressTimeout(ctx, c.timeout)
 	defer timeout.stopTimer()
 	return ConvertError(timeout, call(timeout, timeout), undecided)
+}
+
+// runLogStep runs a proposal or a single lookup, which may wait for its shard's log. In an operation without a queue
+// bound, such as a command on a run, it is runProgressStep. Otherwise it is RunStep, and onProgress is nil.
+func (c *Client) runLogStep(
+	ctx context.Context, undecided error, call func(ctx context.Context, onProgress func()) error,
+) error {
+	if admission.HasQueueBound(ctx) || routing.HasProposalDeadlines(ctx) {
+		return c.RunStep(ctx, undecided, func(ctx context.Context) error { return call(ctx, nil) })
+	}
+	return c.runProgressStep(ctx, undecided, func(ctx context.Context, timeout *progressTimeout) error {
+		return call(ctx, func() {
+			timeout.restartTimer()
+			c.limiter.RecordProgress(ctx)
+		})
+	})
 }
 
 // progressTimeout is a context without a deadline that ends with context.DeadlineExceeded after a period without

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -32,7 +31,7 @@ func (c *Client) queryShards(
 	if err != nil {
 		return err
 	}
-	err = c.runQueuedStep(ctx, step, bucketID, shardIDs, query)
+	err = c.runQueuedStep(ctx, bucketID, shardIDs, query)
 	endBatchStep(step, err)
 	return err
 }
@@ -51,7 +50,6 @@ func (c *Client) queryQueuedShard(
 // queuedStep is the state of one Client.runQueuedStep.
 type queuedStep struct {
 	client   *Client
-	admitted admission.Step
 	bucketID protocol.BucketID
 	query    shardsQuery
 	// timeout is nil if the step has a deadline.
@@ -61,12 +59,11 @@ type queuedStep struct {
 }
 
 // runQueuedStep runs query at the leaders of shardIDs, until each shard is answered or the bucket is deleted.
-// Unless ctx has a deadline, it times out after Config.Timeout without progress. It does not end admitted.
+// Unless ctx has a deadline, it times out after Config.Timeout without progress.
 func (c *Client) runQueuedStep(
-	ctx context.Context, admitted admission.Step, bucketID protocol.BucketID, shardIDs []protocol.ShardID,
-	query shardsQuery,
+	ctx context.Context, bucketID protocol.BucketID, shardIDs []protocol.ShardID, query shardsQuery,
 ) error {
-	s := &queuedStep{client: c, admitted: admitted, bucketID: bucketID, query: query}
+	s := &queuedStep{client: c, bucketID: bucketID, query: query}
 	return c.runProgressStep(ctx, ErrUnavailable, func(ctx context.Context, timeout *progressTimeout) error {
 		s.timeout = timeout
 		return c.router.CallQueuedShards(ctx, shardIDs, s.callServer, s.isQueued)
@@ -99,10 +96,10 @@ func (s *queuedStep) sendRequest(ctx context.Context, address string, request rp
 	hasReports := new(atomic.Bool)
 	s.hasReportsByAddress.Store(address, hasReports)
 	request.IsCancellable = true
-	request.OnProvisional = func([]byte) {
+	request.OnProgress = func() {
 		hasReports.Store(true)
 		s.timeout.restartTimer()
-		s.admitted.RecordProgress()
+		s.client.limiter.RecordProgress(ctx)
 	}
 	_, err := s.client.router.Pool().Call(ctx, address, request)
 	code := protocol.GetCode(err)

@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -97,7 +96,7 @@ func (u *resumableUpload) listUploads(ctx context.Context) ([]*protocol.Upload, 
 		err := send(protocol.Method_LIST_UPLOADS, request, response)
 		return response.Redirects, err
 	}
-	err := u.client.runQueuedStep(ctx, admission.Step{}, u.target.bucketID, request.ShardIds, query)
+	err := u.client.runQueuedStep(ctx, u.target.bucketID, request.ShardIds, query)
 	return response.GetUploads(), err
 }
 

@@ -33,8 +33,8 @@ func (c *Client) LookUpKey(
 	request.Key = t.Key
 	request.AcceptsSpans = true
 	request.Caller = c.getAuditedCaller(ctx, t.bucketID)
-	err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-		response, err = c.router.CallLookup(ctx, c.GetShardID(t), request, onProvisional)
+	err = c.runLogStep(ctx, ErrUnavailable, func(ctx context.Context, onProgress func()) error {
+		response, err = c.router.CallLookup(ctx, c.GetShardID(t), request, onProvisional, onProgress)
 		return err
 	})
 	return response, err

@@ -13,9 +13,10 @@ import (
 )
 
 // CallLookup is CallGroup for a lookup. It follows the route of the shard's previous reply, by which a busy leader
-// spreads its lookups over other metadata servers. It modifies lookup. onProvisional may be nil; see rpc.Request.
+// spreads its lookups over other metadata servers. It modifies lookup. The callbacks may be nil; see rpc.Request.
 func (r *Router) CallLookup(
 	ctx context.Context, shardID protocol.ShardID, lookup *protocol.LookupRequest, onProvisional func(message []byte),
+	onProgress func(),
 ) (*protocol.LookupResponse, error) {
 	cache, err := r.getLeaderCache(ctx, shardID)
 	if err != nil {
@@ -27,6 +28,7 @@ func (r *Router) CallLookup(
 	response := &protocol.LookupResponse{}
 	request := rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: lookup, Response: response, OnProvisional: onProvisional,
+		OnProgress: onProgress,
 	}
 	if lookup.WaitMs > 0 {
 		// Thousands of waiters would otherwise each ping the leader several times a second.

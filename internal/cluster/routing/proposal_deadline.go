@@ -98,6 +98,9 @@ func WithProposalDeadlines(ctx context.Context) (context.Context, *UnansweredWri
 	return context.WithValue(ctx, unansweredWritesKey{}, writes), writes
 }
 
+// HasProposalDeadlines reports whether ctx is from WithProposalDeadlines. Its writes then need a deadline.
+func HasProposalDeadlines(ctx context.Context) bool { return ctx.Value(unansweredWritesKey{}) != nil }
+
 // WaitForDeadlines returns once no write of an ended CallGroup can enter a log any more, or ctx has ended.
 func (w *UnansweredWrites) WaitForDeadlines(ctx context.Context) error {
 	w.mutex.Lock()

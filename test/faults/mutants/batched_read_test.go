@@ -9,7 +9,7 @@ func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
 	requireFailingTests(t, map[string]testedRule{
 		"confirmation": {
 			substitution{
-				serverPath, "s.confirmShards(ctx, slices.Collect(maps.Keys(indexesByShard)))",
+				serverPath, "s.confirmScanShards(ctx, call, slices.Collect(maps.Keys(indexesByShard)))",
 				`s.confirmShardsWith(ctx, slices.Collect(maps.Keys(indexesByShard)),
 					func(_ context.Context, shardIDs []protocol.ShardID, done func(int, error)) error {
 						for index, shardID := range shardIDs {
