@@ -159,28 +159,10 @@ func TestMemberListHasEveryPageOfEachShard(t *testing.T) {
 			runWithScanDelays(t, 16, revision, func(t *testing.T, f *scanFixture) {
 				// One server leads at least 6 shards. Each has two pages, and 4 pages fill a response.
 				keys := make([]string, 16*1100)
-				entries := make([]objectio.PackEntry, len(keys))
 				for index := range keys {
 					keys[index] = fmt.Sprint("run/", index)
-					entries[index] = objectio.PackEntry{Key: keys[index], Index: index}
 				}
-				objects := f.NewObjectClient("publisher")
-				upload, err := objects.OpenRunUpload(f.ctx, bucket, "run/")
-				require.NoError(t, err)
-				plans, err := objects.PlanPacks(f.ctx, bucket, entries)
-				require.NoError(t, err)
-				readMember := func(
-					context.Context, objectio.PackEntry, []byte, *objectio.PutOptions,
-				) (objectio.Checksum, error) {
-					return objectio.Checksum{1}, nil
-				}
-				for _, plan := range plans {
-					require.NoError(t, upload.StagePlan(f.ctx, plan, 0, readMember, func([]objectio.PackEntry) {}))
-				}
-
-				resumed, err := objects.OpenRunUpload(f.ctx, bucket, "run/")
-				require.NoError(t, err)
-				require.NoError(t, resumed.LoadMembers(f.ctx, keys))
+				resumed := f.stageEmptyMembers("run/", keys)
 				for _, key := range keys {
 					_, isStaged := resumed.GetContent(key)
 					require.True(t, isStaged, key)

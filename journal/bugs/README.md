@@ -87,6 +87,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Publishing and its claims
 
+- [A run of 16,384 directories could not be published](run-of-16384-directories-refused.md)
 - [One slow put cut a client's conditional writes to a tenth for good](commit-window-never-regrows.md)
 - [Two publishers of one directory replaced each other's uploads](concurrent-publishers-replace-uploads.md)
 - [`confirm-recovery` downloaded every multipart file of every run](confirmation-reads-multipart-files.md)
