@@ -134,7 +134,8 @@ func TestStartedJobsAreBoundedAcrossKeysAndUseEverySlot(t *testing.T) {
 				require.NoError(t, <-result)
 			}
 			require.Equal(t, expectedCount, peakCount)
-			require.LessOrEqual(t, time.Since(startTime), (jobCount/slotCount+1)*sliceCount*timeSlice, "a slot was idle")
+			const maxDuration = (jobCount/slotCount + 1) * sliceCount * timeSlice
+			require.LessOrEqual(t, time.Since(startTime), maxDuration, "a slot was idle")
 			requireIdleClass(t, class)
 		})
 	}
@@ -192,7 +193,8 @@ func TestLongJobYieldsToOtherKeysOnly(t *testing.T) {
 		var order strings.Builder
 		var results []<-chan error
 		for _, name := range []string{"a1", "a2", "b1"} {
-			results = append(results, startJob(t.Context(), class, newTestJob(name[:1]), func(yield func() error) error {
+			job := newTestJob(name[:1])
+			results = append(results, startJob(t.Context(), class, job, func(yield func() error) error {
 				order.WriteString(name + " ")
 				time.Sleep(timeSlice)
 				err := yield()
@@ -259,7 +261,8 @@ func TestProgressIsReportedOnlyWhileSlicesEnd(t *testing.T) {
 			err := class.RunJob(t.Context(), newCountingJob("refused", &refusedCount), newWork(1, 0))
 			testutil.RequireCode(t, protocol.Code_OVERLOADED, err)
 		}
-		running := startJob(t.Context(), class, newCountingJob("running", &runningCount), func(yield func() error) error {
+		job := newCountingJob("running", &runningCount)
+		running := startJob(t.Context(), class, job, func(yield func() error) error {
 			err := newWork(105, ProgressInterval/10)(yield)
 			time.Sleep(time.Hour) // The disk hangs.
 			return err

@@ -229,7 +229,8 @@ func (s *Server) handleListUploads(
 	}
 	request.Limit = min(request.Limit, protocol.MaxListEntries)
 	response := &protocol.ListUploadsResponse{}
-	scan := &shardScan{reads: reads, redirects: redirects, workBytes: iteratorBytes + 2*estimatePageBytes(request.Limit)}
+	scan := &shardScan{reads: reads, redirects: redirects}
+	scan.workBytes = iteratorBytes + 2*estimatePageBytes(request.Limit)
 	scan.readShards = func(reads []shardRead, yield func() error) error {
 		response.Reset()
 		return s.listUploads(reads, scope, request, response, yield)

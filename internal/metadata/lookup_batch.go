@@ -86,7 +86,8 @@ func estimateLookupBatchBytes(request *protocol.LookupBatchRequest) int {
 	keyCount := len(request.KeySizes)
 	workBytes := iteratorBytes + keyCount*decodedRowBytes
 	if request.LocatesContent || request.IncludesMetadata {
-		workBytes += min(keyCount*(protocol.MaxInlineBytes+protocol.MaxAttributesBytes), protocol.MaxLookupBatchContentBytes)
+		const maxContentBytes = protocol.MaxInlineBytes + protocol.MaxAttributesBytes
+		workBytes += min(keyCount*maxContentBytes, protocol.MaxLookupBatchContentBytes)
 	}
 	return workBytes
 }

@@ -74,7 +74,8 @@ func listServer(
 		request.Limit = uint32(min(objectsPerShard*len(shardIDs)-len(page.Objects), protocol.MaxBulkListEntries))
 		fetched, err := fetchEntryPage(send, protocol.Method_LIST_OBJECTS, request, shardIDs)
 		if !isFirst && ((err != nil) || (len(fetched.redirects) > 0)) {
-			break // The page is complete up to its last key, and the next one asks the present leaders.
+			// The next page asks the present leaders, and reports a lasting error.
+			return page, redirects, nil //nolint:nilerr // The page is complete up to its last key.
 		}
 		if err != nil {
 			return ObservedPage{}, nil, err

@@ -130,7 +130,8 @@ func (u *RunUpload) loadShards(ctx context.Context, shardIDs []protocol.ShardID)
 // reloadMember replaces the cached member of key by the shard's, which another process may have staged.
 func (u *RunUpload) reloadMember(ctx context.Context, key string) error {
 	u.forgetMember(key)
-	return u.forEachStoredMember(ctx, []protocol.ShardID{u.getShardID(key)}, func(storedKey string, member stagedMember) {
+	shardIDs := []protocol.ShardID{u.getShardID(key)}
+	return u.forEachStoredMember(ctx, shardIDs, func(storedKey string, member stagedMember) {
 		if storedKey == key {
 			u.setMember(key, member)
 		}

@@ -48,7 +48,8 @@ func (c *Client) ListRunUploads(ctx context.Context, bucket, prefix string) ([]R
 		request := &protocol.ListRunUploadsRequest{ShardId: shardID, BucketId: incarnation.bucketID, Prefix: prefix}
 		for {
 			response := &protocol.ListRunUploadsResponse{}
-			err := c.queryQueuedShard(ctx, request.BucketId, shardID, protocol.Method_LIST_RUN_UPLOADS, request, response)
+			err := c.queryQueuedShard(ctx, request.BucketId, shardID, protocol.Method_LIST_RUN_UPLOADS,
+				request, response)
 			if err != nil {
 				return err
 			}
