@@ -31,7 +31,7 @@ func (l shardList) monitorShards(call *rpc.Call, shardIDs ...protocol.ShardID) (
 	}
 	monitoredIDs := slices.Clone(shardIDs)
 	hasProgress := func() bool {
-		return slices.ContainsFunc(monitoredIDs, func(shardID protocol.ShardID) bool { return l[shardID].hasProgress() })
+		return slices.ContainsFunc(monitoredIDs, func(id protocol.ShardID) bool { return l[id].hasProgress() })
 	}
 	stop := call.MonitorProgress(admission.ProgressInterval, hasProgress)
 	return func(err error) {

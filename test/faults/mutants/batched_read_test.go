@@ -20,6 +20,10 @@ func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
 			},
 			"./client", "TestBatchedLookupFollowsANewLeader",
 		},
+		"moved-shard": {
+			substitution{"internal/metadata/scan_queue.go", "read.checkResult(nil) != nil", "false"},
+			"./client", "TestLeadershipMoveFailsNoQueuedRead",
+		},
 		"grant-of-each-key": {
 			substitution{serverPath, "if err != nil {\n\t\t\treturn nil, err\n\t\t}", "if err != nil { continue }"},
 			"./test/access", "TestEachMemberNeedsItsOwnGrantAndIsAudited",
