@@ -16,7 +16,7 @@ What a committer has verified is recorded with the object, from revision 5.
 | `ls` of their parent downloaded all copies | The directory of a copy belongs to no run, so it needs no class | The same |
 | `open` and `ls` downloaded the files of a restored or confirmed run | A renewal records `content_checksum`, and marks a confirmed copy | `TestOpenReadsNoMultipartFileThatACommitterHasVerified` |
 | A change of metadata hid a run | The identical replacement of an immutable manifest inherits its mark and its type | `TestChangeOfMetadataKeepsTheRun` |
-| Listings were partial during `publish --in-place` | Its objects have `awaits_manifest` until the commit | `TestObjectsStayVisibleDuringAPublishInPlace`, `TestCallThatOverlapsTheCommitInPlaceFindsTheObjects` |
+| Listings were partial during `publish --in-place`, and during a `publish` that found its files uploaded | Its objects have `awaits_manifest` until the commit | `TestObjectsStayVisibleDuringAPublishInPlace`, `TestCallThatOverlapsTheCommitInPlaceFindsTheObjects` |
 | A listing omitted the links of a nested run that the enclosing one lists | A listed manifest is looked up too | `TestNestedRunKeepsItsEntriesInsideARunThatListsIt` |
 | A grant inside a run showed an empty directory | The call fails, unless the servers confirm that no manifest is above it | `TestFileOfARunOutsideTheGrantIsAnErrorAndNoAbsence` |
 | `undelete` took a saved manifest with a content type for a nested run | It uses the origin | `TestUndeleteRestoresRunInPlaceWithASavedManifest` |
@@ -34,14 +34,14 @@ The shard applies all of this only from revision 5, and reads only its own rows.
   A differing value proves nothing, so a false one cannot hide a file.
 - **`is_run_commit`** still means that all files were stored while the manifest was current. A confirmation renews the files and then the manifest, as it did before.
   Only identical bytes replace an immutable manifest, so its successor describes the same run. `inherits_manifest_type` only makes it a candidate whose files are checked.
-- **`awaits_manifest`** is set only on a version that was mutable, and so visible already. A publish of a directory never sets it. The command that clears it leaves `renewal_index`, so it neither
+- **`awaits_manifest`** is set only on a version that was mutable, and so visible already. No upload of a publish has it. The command that clears it leaves `renewal_index`, so it neither
   protects a file nor fails a removal. A listing that has omitted a name looks up the enclosing manifests again, since the flag is cleared only after the commit.
 - **A run that v0.5.0 has published in place** has no recorded checksums. Its file is accepted unread only if the manifest is marked, and lists both the log index and the millisecond of that version's commit.
 - **`detects_absent_manifest`** is a linearizable lookup. It tells a key with a read grant below a directory whether that has a manifest, which a create grant could already learn.
 
 ## Cost
 
-- A publish of a directory and a watch send no further request, with any number of clients and shards. `publish --in-place` sends one more batch to each shard for each window of files.
+- A publish to an empty prefix and a watch send no further request, with any number of clients and shards. A publish of existing mutable objects sends one more batch to each shard for each window of files.
 - The row of a verified multipart file grows by 19 bytes.
 - A mount repeats the lookups of the enclosing manifests for an absent name, and after a listing that has omitted one.
 - The first call inside a copy waits until each mount has read its multipart files. `publish --in-place` ends that.

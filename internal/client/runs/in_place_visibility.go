@@ -9,6 +9,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// recordIfVisible precedes the renewal of an object that was stored before the call.
+func (p *publication) recordIfVisible(info objectio.ObjectInfo) {
+	if !info.IsImmutable || objectio.AwaitsManifest(info) {
+		p.hasVisibleObjects.Store(true)
+	}
+}
+
 // endManifestWait follows the commit of a run whose files have Object.awaits_manifest, so that they disappear from
 // a mount together with the manifest.
 func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile) error {

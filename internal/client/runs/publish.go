@@ -71,6 +71,8 @@ type publication struct {
 	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
+	// hasVisibleObjects is set once the run includes an object that a mount shows without a manifest.
+	hasVisibleObjects atomic.Bool
 
 	// getRecoveryView returns a map with every recovery before its first call in this try, unless the control group is
 	// unavailable. tryMapEpoch is that of the cached map before the try's first lookup of a file.
@@ -108,6 +110,9 @@ func (c *Client) Publish(
 	}
 	run, err := publish(ctx, directory)
 	p.closeStager(ctx, err == nil)
+	if (err == nil) && p.hasVisibleObjects.Load() {
+		err = p.endManifestWait(ctx, p.manifest.Files)
+	}
 	if err != nil {
 		return RunInfo{}, objectio.WrapError("publish", bucket, prefix, err)
 	}
@@ -429,6 +434,7 @@ func (p *publication) protectObject(
 	if isLost {
 		return p.rewriteObject(ctx, file, info)
 	}
+	p.recordIfVisible(info)
 	return p.client.renewFileVersion(ctx, info, file, true)
 }
 

@@ -54,7 +54,10 @@ func (p *publication) protectStoredFiles(
 	var renewals []*protocol.RenewMember
 	for index := range files {
 		if protections[index] == needsRenewal {
-			renewals = append(renewals, &protocol.RenewMember{Key: keys[index], Version: files[index].Version})
+			renewals = append(renewals, &protocol.RenewMember{
+				Key: keys[index], Version: files[index].Version,
+				ManifestWait: protocol.ManifestWait_MANIFEST_WAIT_BEGIN,
+			})
 		}
 	}
 	isRenewed, err := p.client.objects.RenewBatch(ctx, p.bucket, renewals, true)
@@ -79,6 +82,7 @@ func (p *publication) checkProtection(file *ManifestFile, info objectio.ObjectIn
 		return unchecked
 	}
 	file.Version = info.Version
+	p.recordIfVisible(info)
 	switch {
 	case p.isWrittenSinceIntent(file.Path, info.Version):
 		return protected

@@ -123,6 +123,9 @@ func (c *Client) renewFileVersion(
 ) (isRenewed bool, err error) {
 	checksum := NewFileRenewal(info.Key, info.Version, info.PartCount > 0, file).ContentChecksum
 	request := &protocol.RenewVersion{MakesImmutable: makesImmutable, ContentChecksum: checksum}
+	if makesImmutable {
+		request.ManifestWait = protocol.ManifestWait_MANIFEST_WAIT_BEGIN
+	}
 	return c.proposeRenewal(ctx, info, request)
 }
 

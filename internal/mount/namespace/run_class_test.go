@@ -214,9 +214,20 @@ func TestChangeOfMetadataKeepsTheRun(t *testing.T) {
 }
 
 func TestObjectsStayVisibleDuringAPublishInPlace(t *testing.T) {
+	testObjectsStayVisible(t, func(f *fixture, _ contents) { f.publishInPlace("42") })
+}
+
+func TestObjectsStayVisibleDuringAPublishOfTheSameFiles(t *testing.T) {
+	testObjectsStayVisible(t, func(f *fixture, run contents) { f.publishRun("42", run) })
+}
+
+func testObjectsStayVisible(t *testing.T, publish func(*fixture, contents)) {
 	runInCluster(t, func(f *fixture) {
 		const objectCount = 30
-		for index := range objectCount {
+		run := contents{"multipart": "content"}
+		f.putMultipartObject("42/multipart", "content")
+		for index := range objectCount - 1 {
+			run[fmt.Sprint(index)] = ""
 			f.putObject(fmt.Sprint("42/", index), "", client.PutOptions{})
 		}
 		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
@@ -225,7 +236,7 @@ func TestObjectsStayVisibleDuringAPublishInPlace(t *testing.T) {
 		ctx, cancel := context.WithCancel(f.Context())
 		go func() {
 			defer cancel()
-			f.publishInPlace("42")
+			publish(f, run)
 		}()
 		for ctx.Err() == nil {
 			entries, err := f.List(f.requireEntry("42"))
