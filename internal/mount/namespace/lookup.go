@@ -140,7 +140,7 @@ func (n *Namespace) lookUpPlainFile(key string, minTime time.Time) (Entry, error
 }
 
 // lookUpDirectory resolves a prefix that no enclosing run lists. Without mayProbe, it finds only one with a manifest.
-// The directory of a copy belongs to no run, so its Entry needs no read of the copy's files. It shows the run as a layer.
+// The directory of a copy belongs to no run, so its Entry needs no read of any file. It shows the run as a layer.
 func (n *Namespace) lookUpDirectory(prefix string, mayProbe bool, minTime time.Time) (Entry, error) {
 	if !isValidKey(prefix) {
 		return Entry{}, fs.ErrNotExist

@@ -47,7 +47,9 @@ func (t *manifestCheckTable) findOrAdd(client *runs.Client, manifest objectio.Ob
 }
 
 // checkManifest classifies manifest for as long as that takes. It may fail with runs.ErrManifestReplaced.
-func (n *Namespace) checkManifest(manifest objectio.ObjectInfo, minTime time.Time, readsContent bool) (runState, error) {
+func (n *Namespace) checkManifest(
+	manifest objectio.ObjectInfo, minTime time.Time, readsContent bool,
+) (runState, error) {
 	check := n.manifestChecks.findOrAdd(n.runs, manifest)
 	calls, classify := &check.withoutContent, check.checker.ClassifyWithoutContent
 	if readsContent {

@@ -95,7 +95,8 @@ func TestListedVersionNumberProvesNoContent(t *testing.T) {
 		entry := f.requireEntry("copy/reads")
 		listed := f.statObject("copy/reads")
 		f.deleteObject("copy/reads")
-		_, err := f.store.DeleteVersion(f.Context(), bucket, listed.Key, listed.VersionID, client.DeleteVersionOptions{})
+		options := client.DeleteVersionOptions{}
+		_, err := f.store.DeleteVersion(f.Context(), bucket, listed.Key, listed.VersionID, options)
 		require.NoError(t, err)
 		_, err = f.readFile(entry)
 		require.ErrorIs(t, err, objectio.ErrVersionChanged)
@@ -114,7 +115,8 @@ func TestRejectedVersionIsNotServed(t *testing.T) {
 		require.True(t, f.requireEntry("copy/reads").BelongsToRun())
 		listed := f.statObject("copy/reads")
 		f.deleteObject("copy/reads")
-		_, err := f.store.DeleteVersion(f.Context(), bucket, listed.Key, listed.VersionID, client.DeleteVersionOptions{})
+		options := client.DeleteVersionOptions{}
+		_, err := f.store.DeleteVersion(f.Context(), bucket, listed.Key, listed.VersionID, options)
 		require.NoError(t, err)
 		_, err = f.readFile(f.requireEntry("copy/reads"))
 		require.ErrorIs(t, err, objectio.ErrVersionChanged)

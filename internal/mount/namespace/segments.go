@@ -108,7 +108,8 @@ func (n *Namespace) isOwnedByRun(t *tree, prefix string) (bool, error) {
 	for ancestor := range runfence.ListDirectories(path) {
 		fileIndex, isListed := t.findFileIndex(ancestor + runs.ManifestName)
 		// A segment omits the manifest of a nested run if t lists that as a file.
-		isObserved := !isListed && (firstIndex <= fileIndex/segmentFileCount) && (fileIndex/segmentFileCount <= lastIndex)
+		index := fileIndex / segmentFileCount
+		isObserved := !isListed && (firstIndex <= index) && (index <= lastIndex)
 		if (ancestor == "") || isObserved {
 			continue
 		}
