@@ -33,8 +33,9 @@ type item struct {
 	size int64
 	// committedAt is that of the oldest version that is known, or zero before the first lookup.
 	committedAt time.Time
-	// isRunFile is set if a run that is being copied lists the key.
-	isRunFile bool
+	// isRunFile is set if a run that is being copied lists the key. Its nested runs then share nestedRunTurn.
+	isRunFile     bool
+	nestedRunTurn *semaphore.Weighted
 	// lockSequence orders the tries of one key, whose results can be recorded in another order.
 	lockSequence uint64
 	err          error
@@ -80,7 +81,7 @@ type dispatcher struct {
 func (m *Mirror) newDispatcher(parent context.Context, outlastsOutages bool) *dispatcher {
 	group, ctx := errgroup.WithContext(parent)
 	return &dispatcher{
-		mirror: m, ctx: ctx, group: group, slots: semaphore.NewWeighted(maxQueuedKeyCount),
+		mirror: m, ctx: ctx, group: group, slots: semaphore.NewWeighted(m.queueCapacity),
 		outlastsOutages: outlastsOutages, isInBatch: map[string]bool{},
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"io"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // hookedTarget lets a test pause a process between its lookups and a write.
@@ -41,6 +43,9 @@ func (m *Mirror) CopyAsRunFile(ctx context.Context, key string) error {
 		return err
 	}
 	d := m.newDispatcher(ctx, false)
-	d.addItem(&item{key: key, isRunFile: true})
+	d.addItem(&item{key: key, isRunFile: true, nestedRunTurn: semaphore.NewWeighted(1)})
 	return cmp.Or(d.finishItems(ctx), m.status.describeProblems())
 }
+
+// LimitQueueToOneBatch requires that no batch has more than minBatchWeight keys.
+func (m *Mirror) LimitQueueToOneBatch() { m.queueCapacity = minBatchWeight }

@@ -93,7 +93,8 @@ func TestManifestOfLostFilesIsKeptAndRestored(t *testing.T) {
 		requireCatchUp(siteA, siteB, mirror.Options{})
 		siteB.deleteKey("42/manifest.json")
 		restore()
-		siteA.putText("42/manifest.json", manifest)
+		options := client.PutOptions{SystemMetadata: map[string]string{"Content-Type": "application/json"}}
+		siteA.putWithOptions("42/manifest.json", manifest, options)
 		requireCatchUp(siteA, siteB, mirror.Options{})
 		siteA.deleteKey("42/manifest.json")
 

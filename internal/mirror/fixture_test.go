@@ -29,7 +29,8 @@ type site struct {
 	*client.Client
 	t *testing.T
 	// usesS3 makes a mirror reach the site through its gateway.
-	usesS3 bool
+	usesS3    bool
+	s3Timeout time.Duration
 	// accessKey and secretKey, if set, are those of a mirror that writes to the site.
 	accessKey, secretKey string
 	// beforeWrite and wrapConnection, if set, apply to the next mirror that writes to the site.
@@ -78,7 +79,10 @@ func newMirror(host string, source, target *site, options mirror.Options) (_ *mi
 	if wrap != nil {
 		targetConfig.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := dial(ctx, address)
-			return wrap(connection), err
+			if err != nil {
+				return nil, err
+			}
+			return wrap(connection), nil
 		}
 	}
 	var store mirror.Target
@@ -87,6 +91,7 @@ func newMirror(host string, source, target *site, options mirror.Options) (_ *mi
 		store, err = mirror.NewS3Target(mirror.S3Config{
 			Endpoint:  "http://" + target.ListNodes(config.RoleGateway)[0].Config.Address,
 			AccessKey: targetConfig.AccessKey, SecretKey: targetConfig.SecretKey, Dial: targetConfig.Dial,
+			Timeout: target.s3Timeout,
 		})
 	} else {
 		store, err = mirror.NewClusterTarget(targetConfig)
@@ -135,8 +140,11 @@ func requireConflicts(source, target *site, options mirror.Options, expectedKeys
 
 // startFollower runs a mirror until stop is called, or the test ends.
 func startFollower(host string, source, target *site, options mirror.Options) (_ *mirror.Mirror, stop func()) {
-	t := source.t
 	m, closeAll := newMirror(host, source, target, options)
+	return m, followUntilStop(source.t, m, closeAll)
+}
+
+func followUntilStop(t *testing.T, m *mirror.Mirror, closeAll func()) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- m.Follow(ctx) }()
@@ -147,7 +155,7 @@ func startFollower(host string, source, target *site, options mirror.Options) (_
 		require.ErrorIs(t, err, context.Canceled)
 	})
 	t.Cleanup(stop)
-	return m, stop
+	return stop
 }
 
 func generateContent(size int) string {

@@ -149,6 +149,9 @@ func (m *Mirror) checkUnlistedFiles(ctx context.Context, changes []*change) {
 	changesByDirectory := map[string]map[string]*change{}
 	for _, c := range changes {
 		for directory := range runfence.ListDirectories(c.object.Key) {
+			if directory+runs.ManifestName == c.object.Key {
+				continue
+			}
 			if changesByDirectory[directory] == nil {
 				changesByDirectory[directory] = map[string]*change{}
 			}
@@ -191,7 +194,7 @@ func (m *Mirror) checkUnlistedFiles(ctx context.Context, changes []*change) {
 
 // removesListedFile is false if the target's object is known not to be file, or the source's is known to be.
 func (m *Mirror) removesListedFile(ctx context.Context, c *change, file runs.ManifestFile) bool {
-	if !mayHoldFile(c.object, file) {
+	if c.object.matchFile(file) == runs.FileDiffers {
 		return false
 	}
 	if (c.action == deleteObject) || (c.source.Size != file.Size) {
@@ -199,12 +202,6 @@ func (m *Mirror) removesListedFile(ctx context.Context, c *change, file runs.Man
 	}
 	checksum, err := m.computeSourceChecksum(ctx, c.source)
 	return (err != nil) || (checksum != file.Checksum)
-}
-
-// mayHoldFile is false if the metadata of object shows that it lacks the content of file.
-func mayHoldFile(object targetObject, file runs.ManifestFile) bool {
-	checksum, isKnown := object.getRecordedChecksum()
-	return (object.Size == file.Size) && (!isKnown || (checksum == file.Checksum))
 }
 
 // visitTargetManifest is runs.VisitManifestFiles for the target's current object of key, which may be absent.
@@ -219,7 +216,7 @@ func (m *Mirror) visitTargetManifest(
 		return false, wrapSiteError("target", err)
 	}
 	defer reader.Close()
-	isManifest, err = visitManifestFiles(m.limitReader(ctx, reader), info, visit)
+	isManifest, err = runs.VisitManifestFiles(m.limitReader(ctx, reader), info, visit)
 	return isManifest, wrapSiteError("target", err)
 }
 
@@ -231,7 +228,7 @@ func (m *Mirror) visitSourceManifest(ctx context.Context, key string, visit func
 	}
 	if err == nil {
 		defer reader.Close()
-		_, err = visitManifestFiles(m.limitReader(ctx, reader), reader.Info(), visit)
+		_, err = runs.VisitManifestFiles(m.limitReader(ctx, reader), reader.Info(), visit)
 	}
 	return wrapSiteError("source", err)
 }

@@ -259,14 +259,14 @@ func TestManifestThatListsItselfIsCopied(t *testing.T) {
 	runWithEachTarget(t, func(t *testing.T, source, target *site) {
 		const manifest = `{"format_version":1,"files":[{"path":"manifest.json","version":1,"size":0,` +
 			`"checksum":"99aa06d3014798d86001c324468d497f"}]}`
-		source.putText("results/manifest.json", manifest)
+		options := client.PutOptions{SystemMetadata: map[string]string{"Content-Type": "application/json"}}
+		source.putWithOptions("results/manifest.json", manifest, options)
 		_, stop := startFollower("mirror", source, target, mirror.Options{})
-		defer stop()
-		target.WaitUntil(time.Minute, func() error {
-			_, err := target.GetBucket(t.Context(), bucket)
-			return err
-		})
 		target.waitForText("results/manifest.json", manifest)
+		stop()
+		source.deleteKey("results/manifest.json")
+		mirrorDeletes(source, target)
+		require.Empty(t, target.listKeys())
 	})
 }
 
@@ -286,5 +286,24 @@ func TestPausedSweepKeepsFileOfRunThatHasAppeared(t *testing.T) {
 			target.putText("42/manifest.json", target.requireAnyText("incoming/manifest.json"))
 		})
 		target.requireRun("42", directory)
+	})
+}
+
+func TestRunWithAnotherProgramsManifestIsCopiedAndDeleted(t *testing.T) {
+	runWithEachTarget(t, func(t *testing.T, source, target *site) {
+		const foreignManifest = `{"format_version":4,"pipeline":"demultiplex"}`
+		directory := source.publishFiles("42", map[string]string{"tool/a": "1", "tool/manifest.json": foreignManifest})
+		options := client.PutOptions{SystemMetadata: map[string]string{"Content-Type": "application/json"}}
+		source.putWithOptions("app/manifest.json", foreignManifest, options)
+		source.putText("app/a", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		target.requireRun("42", directory)
+
+		source.deleteKey("42/manifest.json")
+		for _, key := range []string{"42/tool/a", "42/tool/manifest.json", "app/a"} {
+			source.deleteKey(key)
+		}
+		mirrorDeletes(source, target)
+		require.Equal(t, []string{"app/manifest.json"}, target.listKeys())
 	})
 }

@@ -1,6 +1,10 @@
 package mirror
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 // RegisterMetrics exports the Status.
 func (m *Mirror) RegisterMetrics(registry prometheus.Registerer) {
@@ -18,7 +22,12 @@ func (m *Mirror) RegisterMetrics(registry prometheus.Registerer) {
 		registry.MustRegister(prometheus.NewCounterFunc(options, readValue))
 	}
 	addGauge("cpstore_mirror_lag_seconds", "Age of the oldest commit that the target may lack, except conflicts.",
-		func(s Status) float64 { return s.Lag.Seconds() })
+		func(s Status) float64 {
+			if s.Lag == UnknownLag {
+				return math.Inf(1)
+			}
+			return s.Lag.Seconds()
+		})
 	addGauge("cpstore_mirror_conflicts", "Keys whose content at the target may not be replaced.",
 		func(s Status) float64 { return float64(s.ConflictCount) })
 	addGauge("cpstore_mirror_failures", "Other keys whose latest copy has failed.",

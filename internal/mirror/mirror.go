@@ -57,6 +57,8 @@ type Mirror struct {
 	targetBucket targetBucket
 	isFollowing  bool
 
+	// queueCapacity is maxQueuedKeyCount, except in tests.
+	queueCapacity int64
 	status        *status
 	locks         keyLocks
 	bandwidth     *rate.Limiter
@@ -84,7 +86,7 @@ func New(source objectio.Config, target Target, options Options) (*Mirror, error
 	options.CompareInterval = cmp.Or(options.CompareInterval, DefaultCompareInterval)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	m := &Mirror{
-		options: options, source: client, clusterID: source.ClusterID, target: target,
+		options: options, source: client, clusterID: source.ClusterID, target: target, queueCapacity: maxQueuedKeyCount,
 		status: newStatus(client.GetRouter().ReadTime, options.Logger), bandwidth: rate.NewLimiter(rate.Inf, 0),
 		batchBudget: semaphore.NewWeighted(batchBudgetBytes), runBudget: semaphore.NewWeighted(runBudgetBytes),
 		readBudget:        semaphore.NewWeighted(readBudgetBytes),

@@ -130,7 +130,7 @@ func TestLateCompletionFailsAfterRewriteOfEqualContent(t *testing.T) {
 		creation, listing, completion := newPause(), newPause(), newPause()
 		source.putText("key", "b")
 		target.pauseRequests(map[string]*pause{
-			"POST /runs/key?uploads": creation, "GET /runs?prefix=key&uploads": listing,
+			"POST /runs/key?uploads": creation, "GET /runs?encoding-type=url&prefix=key&uploads": listing,
 		})
 		older, closeAll := newMirror("older", source, target, mirror.Options{})
 		defer closeAll()

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -96,7 +97,7 @@ func (r *recoveryCheck) checkNotAtRisk(object targetObject) error {
 	lookUpVersions := func(keys []string) (versions []uint64, _ error) {
 		files, err := m.target.lookUpObjects(r.ctx, keys)
 		for _, file := range files {
-			versions = append(versions, file.stamp.getVersionAt(m.origin))
+			versions, err = append(versions, file.stamp.getVersionAt(m.origin)), cmp.Or(err, file.err)
 		}
 		return versions, wrapSiteError("target", err)
 	}

@@ -12,9 +12,12 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -49,25 +52,34 @@ type runCopy struct {
 	fileCount      int
 	// windowVersions maps each path of the current window to the target's version that has its content.
 	// versions holds those that await their renewal, in the order of the manifest.
-	windowVersions map[string]uint64
-	versions       []uint64
+	windowVersions map[string]storedVersion
+	versions       []storedVersion
 	// lackingCount counts the files that neither site has. lackingPath is the first of them.
 	lackingCount int
 	lackingPath  string
 }
 
+// storedVersion is the target's version of a file.
+type storedVersion struct {
+	version     uint64
+	isMultipart bool
+}
+
 // copyManifest is the processor of one key that is named like a manifest.
 func (m *Mirror) copyManifest(ctx context.Context, items []*item) error {
 	it := items[0]
-	// An enclosing run holds a part of the budget while it waits for this one.
-	if !it.isRunFile {
-		weight := min(max(it.size, minManifestWeightBytes), maxCachedManifestBytes)
-		err := m.runBudget.Acquire(ctx, weight)
+	weight, budget := min(max(it.size, minManifestWeightBytes), maxCachedManifestBytes), m.runBudget
+	if !budget.TryAcquire(weight) {
+		// An enclosing run holds a part of the budget while it waits for this one, so it lends one turn.
+		if it.isRunFile {
+			weight, budget = 1, it.nestedRunTurn
+		}
+		err := budget.Acquire(ctx, weight)
 		if err != nil {
 			return err
 		}
-		defer m.runBudget.Release(weight)
 	}
+	defer budget.Release(weight)
 	return m.locks.runLocked(ctx, items, func([]*item) error {
 		it.err = m.copySingle(ctx, it, func(w *write) error {
 			defer m.status.trackWork(it.committedAt)()
@@ -80,6 +92,9 @@ func (m *Mirror) copyManifest(ctx context.Context, items []*item) error {
 
 // copyRun stores the files, and then the manifest. It copies any other object of that name by itself.
 func (r *runCopy) copyRun(ctx context.Context) error {
+	if runs.GetManifestOrigin(r.manifest.source) == runs.OriginFile {
+		return r.putManifest(ctx)
+	}
 	if r.manifest.source.Size <= maxCachedManifestBytes {
 		reader, err := r.openLimitedObject(ctx, r.manifest.source)
 		if err != nil {
@@ -126,7 +141,7 @@ func (r *runCopy) copyRun(ctx context.Context) error {
 // isSavedManifest reports whether a manifest that lacks files describes a run at another prefix.
 func (r *runCopy) isSavedManifest() bool {
 	source := r.manifest.source
-	isPublished := source.IsImmutable && runs.MayBeRunManifest(source)
+	isPublished := runs.GetManifestOrigin(source).IsPublished()
 	mayPrecedeFiles := r.isFollowing && (r.status.readTime().Sub(source.ModifiedAt) < loneManifestDelay)
 	return r.manifest.isRunFile || ((r.lackingCount == r.fileCount) && !isPublished && !mayPrecedeFiles)
 }
@@ -157,7 +172,7 @@ func (r *runCopy) forEachWindow(
 	}
 	defer reader.Close()
 	var window []runs.ManifestFile
-	isManifest, err = visitManifestFiles(reader, r.manifest.source, func(file runs.ManifestFile) (err error) {
+	isManifest, err = runs.VisitManifestFiles(reader, r.manifest.source, func(file runs.ManifestFile) (err error) {
 		window = append(window, file)
 		if len(window) == runWindowCount {
 			err = process(ctx, window)
@@ -231,13 +246,17 @@ func (r *runCopy) compareFiles(
 		return nil, nil, lookupError{wrapSiteError("target", err)}
 	}
 	for index, file := range files {
-		isStored, err := r.hasContent(ctx, objects[index], file.Size, file.Checksum)
+		match, err := objects[index].matchFile(file), objects[index].err
+		isStored := match == runs.FileMatches
+		if (err == nil) && (match == runs.FileUndecided) {
+			isStored, err = r.hasContent(ctx, objects[index], file.Size, file.Checksum)
+		}
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, fmt.Errorf("its file %q: %w", r.directory+file.Path, err)
 		}
 		if isStored {
 			stored = append(stored, storedFile{&files[index], &objects[index]})
-			r.windowVersions[file.Path] = objects[index].Version
+			r.windowVersions[file.Path] = storedVersion{objects[index].Version, objects[index].PartCount > 0}
 		} else {
 			missing = append(missing, file)
 		}
@@ -257,7 +276,7 @@ func (r *runCopy) recordDirectories(_ context.Context, files []runs.ManifestFile
 
 // storeFiles succeeds once the target has each of files, or after it has counted one that the source lacks.
 func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) error {
-	r.windowVersions = make(map[string]uint64, len(files))
+	r.windowVersions = make(map[string]storedVersion, len(files))
 	files = slices.DeleteFunc(files, func(file runs.ManifestFile) bool {
 		// No manifest can hold its own checksum.
 		isImpossible := (len(r.directory)+len(file.Path) > objectio.MaxKeyBytes) || (file.Path == runs.ManifestName)
@@ -302,10 +321,8 @@ func (r *runCopy) recordLacking(file runs.ManifestFile) {
 func (r *runCopy) countLackingFiles(ctx context.Context, files []runs.ManifestFile) error {
 	states, err := r.lookUpSource(ctx, r.listKeys(files), objectio.LookupBatchOptions{})
 	for index := 0; (err == nil) && (index < len(files)); index++ {
-		info, file := states[index].Info, files[index]
-		hasOtherChecksum := hasContentChecksum(info) && (info.Checksum != file.Checksum)
-		if (info.Version == 0) || (info.Size != file.Size) || hasOtherChecksum {
-			r.recordLacking(file)
+		if runs.MatchFile(states[index].Info, files[index]) == runs.FileDiffers {
+			r.recordLacking(files[index])
 		}
 	}
 	return err
@@ -316,8 +333,9 @@ func (r *runCopy) copyFiles(ctx context.Context, files []runs.ManifestFile) (mis
 	d := r.newDispatcher(ctx, false)
 	d.isNested = true
 	items := make([]*item, len(files))
+	turn := semaphore.NewWeighted(1)
 	for index, file := range files {
-		items[index] = &item{key: r.directory + file.Path, size: file.Size, isRunFile: true}
+		items[index] = &item{key: r.directory + file.Path, size: file.Size, isRunFile: true, nestedRunTurn: turn}
 		d.addItem(items[index])
 	}
 	err := d.finishItems(ctx)
@@ -361,12 +379,16 @@ func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, r
 	// An earlier try may have left some.
 	r.versions = nil
 	renewFiles := func(ctx context.Context, files []runs.ManifestFile) error {
-		versions := r.versions[:len(files)]
+		members := make([]*protocol.RenewMember, len(files))
+		for index, stored := range r.versions[:len(files)] {
+			file := &files[index]
+			members[index] = runs.NewFileRenewal(r.directory+file.Path, stored.version, stored.isMultipart, file)
+		}
 		r.versions = r.versions[len(files):]
-		return renew(ctx, r.listKeys(files), versions)
+		return renew(ctx, members)
 	}
 	// A renewal makes a file immutable. Those of a published run are that already, and need not wait for the last one.
-	renewsEarly := (renew != nil) && r.manifest.source.IsImmutable && runs.MayBeRunManifest(r.manifest.source)
+	renewsEarly := (renew != nil) && runs.GetManifestOrigin(r.manifest.source).IsPublished()
 	_, err := r.forEachWindow(ctx, func(ctx context.Context, files []runs.ManifestFile) error {
 		err := r.storeFiles(ctx, files)
 		if (err != nil) || !renewsEarly || (r.lackingCount > 0) {

@@ -21,7 +21,7 @@ var versionFieldPattern = regexp.MustCompile(`^"version":\d+,$`)
 // describeSameRun reports whether source and an immutable object are manifests that differ only in the versions of
 // their files, as after one directory was published twice.
 func (m *Mirror) describeSameRun(ctx context.Context, source objectio.ObjectInfo, object targetObject) (bool, error) {
-	if !runfence.IsManifestKey(source.Key) || !object.IsImmutable || !runs.MayBeRunManifest(source) {
+	if !object.IsImmutable || (runs.GetManifestOrigin(source) == runs.OriginFile) {
 		return false, nil
 	}
 	targetReader, err := m.target.openObject(ctx, object)
@@ -48,7 +48,7 @@ func (m *Mirror) describeSameRun(ctx context.Context, source objectio.ObjectInfo
 		return false, err
 	}
 	defer sourceReader.Close()
-	return visitManifestFiles(sourceReader, source, func(runs.ManifestFile) error { return nil })
+	return runs.VisitManifestFiles(sourceReader, source, func(runs.ManifestFile) error { return nil })
 }
 
 // isListedAtSource reports whether a manifest that the mirror copies lists the bytes of the nested manifest source.
@@ -60,7 +60,7 @@ func (m *Mirror) isListedAtSource(ctx context.Context, source objectio.ObjectInf
 		}
 		err := m.visitSourceManifest(ctx, key, func(file runs.ManifestFile) error {
 			isListed = isListed ||
-				((file.Path == source.Key[len(directory):]) && mayHoldFile(targetObject{ObjectInfo: source}, file))
+				((file.Path == source.Key[len(directory):]) && (runs.MatchFile(source, file) != runs.FileDiffers))
 			return nil
 		})
 		if err != nil {
@@ -68,12 +68,6 @@ func (m *Mirror) isListedAtSource(ctx context.Context, source objectio.ObjectInf
 		}
 	}
 	return isListed, nil
-}
-
-func visitManifestFiles(
-	content io.Reader, info objectio.ObjectInfo, visit func(runs.ManifestFile) error,
-) (isManifest bool, _ error) {
-	return runs.VisitManifestFiles(content, info.Size, visit)
 }
 
 func hashWithoutVersions(manifest io.Reader) (xxh3.Uint128, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,9 +23,13 @@ const (
 	retryAgeDivisor = 4
 )
 
+// UnknownLag is the Status.Lag until a comparison of all keys has ended.
+const UnknownLag = time.Duration(math.MaxInt64)
+
 // Status is the state of a Mirror.
 type Status struct {
-	// Lag is the age of the oldest commit that the target may lack. It disregards conflicts.
+	// Lag bounds the age of the oldest commit that the target lacks, or is UnknownLag. It disregards conflicts, and
+	// the commits of the last maxProbeAge that the watch has not reported.
 	Lag time.Duration `json:"-"`
 	// These count since the start. Manifests are among the objects.
 	CopiedObjectCount  int64 `json:"copied_object_count"`
@@ -54,6 +59,10 @@ type status struct {
 
 	mutex    sync.Mutex
 	counters Status
+	// isCompared is set once all keys have been compared, since the start and the latest recovery of either site.
+	isCompared bool
+	// watchedUntil is zero, or a time before which each commit since the start of the watch has been dispatched.
+	watchedUntil time.Time
 	// pendingTimes holds the time of the oldest commit of each piece of work.
 	pendingTimes map[*time.Time]bool
 	problems     map[string]*problem
@@ -88,6 +97,18 @@ func (s *status) trackWork(committedAt time.Time) (finish func()) {
 		defer s.mutex.Unlock()
 		delete(s.pendingTimes, &committedAt)
 	}
+}
+
+func (s *status) setCompared(isCompared bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isCompared = isCompared
+}
+
+func (s *status) setWatchedUntil(watchedUntil time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.watchedUntil = watchedUntil
 }
 
 func (s *status) updateCounters(update func(*Status)) {
@@ -166,6 +187,7 @@ func (s *status) takeDroppedTime() time.Time {
 }
 
 func (s *status) getSnapshot() Status {
+	now := s.readTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	snapshot := s.counters
@@ -188,8 +210,13 @@ func (s *status) getSnapshot() Status {
 			snapshot.FailureCount++
 		}
 	}
-	if !oldestTime.IsZero() {
-		snapshot.Lag = max(s.readTime().Sub(oldestTime), 0)
+	if now.Sub(s.watchedUntil) > maxProbeAge {
+		oldestTime = selectEarlier(oldestTime, s.watchedUntil)
+	}
+	if !s.isCompared {
+		snapshot.Lag = UnknownLag
+	} else if !oldestTime.IsZero() {
+		snapshot.Lag = max(now.Sub(oldestTime), 0)
 	}
 	return snapshot
 }

@@ -136,7 +136,7 @@ func (s *sweep) findObsoleteCopies(ctx context.Context, keys []string) (obsolete
 		return nil, err
 	}
 	for index, object := range objects {
-		if !s.isOwnCopy(object) {
+		if !s.isOwnCopy(object) && (object.err == nil) {
 			continue
 		}
 		source, removal := states[index].Info, states[index].Removal

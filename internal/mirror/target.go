@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // Target is a store that receives a bucket. Its errors hold the sentinels of package objectio.
@@ -51,7 +52,7 @@ type Target interface {
 
 // renewer makes a version of each key immutable, and fails the deletes that are in transit.
 // It fails with ErrPreconditionFailed unless those versions are current.
-type renewer func(ctx context.Context, keys []string, versions []uint64) error
+type renewer func(ctx context.Context, members []*protocol.RenewMember) error
 
 // targetBucket describes the result of Target.openBucket.
 type targetBucket struct {
@@ -86,6 +87,16 @@ func (o targetObject) getRecordedChecksum() (_ objectio.Checksum, isKnown bool) 
 	return o.stamp.checksum, o.stamp.checksum != objectio.Checksum{}
 }
 
+// matchFile is runs.MatchFile with the checksum of the stamp.
+func (o targetObject) matchFile(file runs.ManifestFile) runs.FileMatch {
+	info := o.ObjectInfo
+	checksum, isKnown := o.getRecordedChecksum()
+	if isKnown {
+		info.Checksum, info.PartCount = checksum, 0
+	}
+	return runs.MatchFile(info, file)
+}
+
 // write is a decision to copy one version.
 type write struct {
 	*item
@@ -104,8 +115,8 @@ type write struct {
 	isFenced bool
 	// confirmSource fails unless source is still the current version.
 	confirmSource func(ctx context.Context, source objectio.ObjectInfo) error
-	// content is set for putSmallObjects.
-	content []byte
+	// content is set for putSmallObjects, and by an S3 store for any object of one part. contentMD5 is its cache.
+	content, contentMD5 []byte
 }
 
 // copyMetadata returns the metadata of the source, without its own stamp and the checksums of its parts.

@@ -234,7 +234,7 @@ func (t *clusterTarget) putPlan(
 }
 
 func (t *clusterTarget) updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error {
-	err := t.renewVersions(ctx, []string{object.Key}, []uint64{object.Version}, source.IsImmutable)
+	err := t.renewVersions(ctx, []*protocol.RenewMember{{Key: object.Key, Version: object.Version}}, source.IsImmutable)
 	if (err != nil) || maps.Equal(object.Tags, source.Tags) {
 		return err
 	}
@@ -251,21 +251,15 @@ func (t *clusterTarget) runWithIntent(
 
 func (*clusterTarget) abortReplacements(context.Context, []string) error { return nil }
 
-func (t *clusterTarget) renewObjects(ctx context.Context, keys []string, versions []uint64) error {
-	return t.renewVersions(ctx, keys, versions, true)
+func (t *clusterTarget) renewObjects(ctx context.Context, members []*protocol.RenewMember) error {
+	return t.renewVersions(ctx, members, true)
 }
 
-func (t *clusterTarget) renewVersions(
-	ctx context.Context, keys []string, versions []uint64, makesImmutable bool,
-) error {
-	members := make([]*protocol.RenewMember, len(keys))
-	for index, key := range keys {
-		members[index] = &protocol.RenewMember{Key: key, Version: versions[index]}
-	}
+func (t *clusterTarget) renewVersions(ctx context.Context, members []*protocol.RenewMember, makesImmutable bool) error {
 	isRenewed, err := t.objects.RenewBatch(ctx, t.bucket.Name, members, makesImmutable)
 	if (err == nil) && slices.Contains(isRenewed, false) {
 		return fmt.Errorf("%w: %q was replaced or deleted at the target",
-			objectio.ErrPreconditionFailed, keys[slices.Index(isRenewed, false)])
+			objectio.ErrPreconditionFailed, members[slices.Index(isRenewed, false)].Key)
 	}
 	return err
 }

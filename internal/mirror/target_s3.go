@@ -107,12 +107,20 @@ func (t *s3Target) listKeys(ctx context.Context, prefix string) iter.Seq2[string
 				return
 			}
 			for _, object := range page.Contents {
-				if !yield(url.QueryUnescape(aws.ToString(object.Key))) {
+				if !yield(decodeListedKey(object.Key, page.EncodingType)) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// decodeListedKey unescapes key only if the reply says that the store has escaped it.
+func decodeListedKey(key *string, encoding types.EncodingType) (string, error) {
+	if encoding != types.EncodingTypeUrl {
+		return aws.ToString(key), nil
+	}
+	return url.QueryUnescape(aws.ToString(key))
 }
 
 func (t *s3Target) openObject(ctx context.Context, object targetObject) (io.ReadCloser, error) {
@@ -129,10 +137,12 @@ func (t *s3Target) openManifest(ctx context.Context, key string) (io.ReadCloser,
 	if err != nil {
 		return nil, objectio.ObjectInfo{}, objectio.WrapError("get", t.bucket, key, convertS3Error(err))
 	}
-	return output.Body, objectio.ObjectInfo{
-		Bucket: t.bucket, Key: key, Size: aws.ToInt64(output.ContentLength),
+	info := objectio.ObjectInfo{
+		Bucket: t.bucket, Key: key, Size: aws.ToInt64(output.ContentLength), PartCount: 1, UserMetadata: output.Metadata,
 		SystemMetadata: map[string]string{"Content-Type": aws.ToString(output.ContentType)},
-	}, nil
+	}
+	info.IsImmutable = decodeStamp(info).isImmutable
+	return output.Body, info, nil
 }
 
 func (*s3Target) fetchView(context.Context) (*clustermap.View, error) { return nil, nil }
@@ -143,11 +153,11 @@ func (t *s3Target) putSmallObjects(ctx context.Context, writes []*write) {
 		w := writes[index]
 		isSent[index] = true
 		if w.previous.isAbsent() {
-			w.err = t.createObject(ctx, w, w.content)
+			w.err = t.createObject(ctx, w)
 		} else {
 			w.err = t.putObject(ctx, w, bytes.NewReader(w.content))
 		}
-		if errors.Is(w.err, objectio.ErrUnavailable) {
+		if isStoreFailure(w.err) {
 			return w.err
 		}
 		return nil
@@ -163,6 +173,13 @@ func (t *s3Target) putSmallObjects(ctx context.Context, writes []*write) {
 func (t *s3Target) updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error {
 	if maps.Equal(object.Tags, source.Tags) {
 		return nil
+	}
+	if len(object.Tags) == 0 {
+		// HeadObject hides the tags from a key that may not read them, and so would hide their removal at the source.
+		_, err := t.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &t.bucket, Key: &object.Key})
+		if err != nil {
+			return convertS3Error(err)
+		}
 	}
 	tagging := &types.Tagging{TagSet: []types.Tag{}}
 	for name, value := range source.Tags {
@@ -200,9 +217,9 @@ func (t *s3Target) deleteObjects(ctx context.Context, objects []targetObject) (m
 	err = t.forEachRequest(ctx, len(objects), func(ctx context.Context, index int) error {
 		results[index] = runs.ErrFileIsListed
 		if !isListed[objects[index].Key] {
-			results[index] = t.deleteObject(ctx, objects[index])
+			results[index] = t.repeatWhileThrottled(ctx, func() error { return t.deleteObject(ctx, objects[index]) })
 		}
-		if errors.Is(results[index], objectio.ErrUnavailable) {
+		if isStoreFailure(results[index]) {
 			return results[index]
 		}
 		return nil

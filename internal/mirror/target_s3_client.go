@@ -57,31 +57,33 @@ type S3Config struct {
 // NewS3Target returns a Target that uses only the credential and the endpoint of config.
 func NewS3Target(config S3Config) (Target, error) {
 	config.Region = cmp.Or(config.Region, awssign.DefaultRegion)
+	config.Timeout = cmp.Or(config.Timeout, objectio.DefaultTimeout)
 	transport, err := config.newTransport()
 	if err != nil {
 		return nil, err
 	}
+	t := &s3Target{
+		transport: transport, config: config,
+		requestSlots: semaphore.NewWeighted(maxS3RequestCount), partBudget: semaphore.NewWeighted(partBudgetBytes),
+	}
 	credentials := aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey}
-	client := s3.New(s3.Options{
+	t.client = s3.New(s3.Options{
 		Region: config.Region, BaseEndpoint: &config.Endpoint, UsePathStyle: !config.UsesVirtualHosts,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return credentials, nil
 		}),
-		HTTPClient: smithyhttp.ClientDoFunc(transport.RoundTrip),
+		HTTPClient: smithyhttp.ClientDoFunc(t.sendRequest),
 		Retryer:    retry.NewStandard(func(options *retry.StandardOptions) { options.RateLimiter = ratelimit.None }),
 		// Every store checks Content-MD5, which the signature covers. Further hashes would only cost time.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		APIOptions: []func(*middleware.Stack) error{
-			v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware,
+			v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware, t.addThrottleRetries,
 		},
 		// A part does not wait a round trip for "100 Continue".
 		ContinueHeaderThresholdBytes: -1,
 	})
-	return &s3Target{
-		client: client, transport: transport, config: config,
-		requestSlots: semaphore.NewWeighted(maxS3RequestCount), partBudget: semaphore.NewWeighted(partBudgetBytes),
-	}, nil
+	return t, nil
 }
 
 func (c S3Config) newTransport() (*http.Transport, error) {
@@ -92,17 +94,24 @@ func (c S3Config) newTransport() (*http.Transport, error) {
 	if (c.AccessKey == "") || (c.SecretKey == "") {
 		return nil, errors.New("s3.access_key or s3.secret_key is missing")
 	}
-	timeout := cmp.Or(c.Timeout, objectio.DefaultTimeout)
+	timeout, dial := c.Timeout, c.Dial
+	if dial == nil {
+		dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+		}
+	}
 	transport := &http.Transport{
-		DialContext: (&net.Dialer{Timeout: timeout}).DialContext, TLSClientConfig: &tls.Config{},
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			connection, err := dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			return stallGuardConnection{connection, responseTimeoutFactor * timeout}, nil
+		},
+		TLSClientConfig:     &tls.Config{},
 		TLSHandshakeTimeout: timeout, ResponseHeaderTimeout: responseTimeoutFactor * timeout,
 		IdleConnTimeout: timeout, MaxIdleConnsPerHost: 2 * maxS3RequestCount, DisableCompression: true,
 		WriteBufferSize: writeBufferBytes,
-	}
-	if c.Dial != nil {
-		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return c.Dial(ctx, address)
-		}
 	}
 	if c.CACertificate != "" {
 		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
@@ -126,13 +135,12 @@ func convertS3Error(err error) error {
 	if (err == nil) || errors.Is(err, context.Canceled) {
 		return err
 	}
-	statusCode := 0
-	response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
-	if hasResponse {
-		statusCode = response.HTTPStatusCode()
-	}
+	statusCode := getStatusCode(err)
+	_, isUnsendable := errors.AsType[unsendableError](err)
 	sentinel := objectio.ErrUnavailable
 	switch code := getS3ErrorCode(err); {
+	case isUnsendable:
+		sentinel = objectio.ErrInvalidArgument
 	case code == "NoSuchBucket":
 		sentinel = objectio.ErrBucketNotFound
 	case code == "NoSuchUpload":

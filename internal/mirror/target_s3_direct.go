@@ -41,9 +41,6 @@ func encodePutHeaders(input *s3.PutObjectInput) map[string]string {
 			headers[name] = *value
 		}
 	}
-	if input.Expires != nil {
-		headers["expires"] = input.Expires.UTC().Format(http.TimeFormat)
-	}
 	for name, value := range input.Metadata {
 		headers["x-amz-meta-"+strings.ToLower(name)] = value
 	}
@@ -61,9 +58,9 @@ func (t *s3Target) getSigningKey(date string) *awssign.SigningKey {
 
 // putDirectly sends input once, and reports whether the store has confirmed it.
 func (t *s3Target) putDirectly(
-	ctx context.Context, input *s3.PutObjectInput, content []byte,
+	ctx context.Context, input *s3.PutObjectInput, w *write,
 ) (etag string, isStored bool) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "", bytes.NewReader(content))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "", bytes.NewReader(w.content))
 	if err != nil {
 		return "", false
 	}
@@ -72,6 +69,9 @@ func (t *s3Target) putDirectly(
 	request.URL.RawPath = awssign.EscapePath(request.URL.Path)
 	timestamp := time.Now().UTC().Format(awssign.TimestampLayout)
 	headers := encodePutHeaders(input)
+	if w.getExpires() != "" {
+		headers["expires"] = w.getExpires()
+	}
 	headers["x-amz-date"], headers["x-amz-content-sha256"] = timestamp, awssign.UnsignedPayload
 	names := append(make([]string, 0, len(headers)+1), "host")
 	for name, value := range headers {
@@ -84,7 +84,7 @@ func (t *s3Target) putDirectly(
 	digest := awssign.HashCanonicalRequest(request, request.URL.RawPath, nil, signedHeaders, awssign.UnsignedPayload)
 	request.Header.Set("Authorization", awssign.Algorithm+" Credential="+t.config.AccessKey+"/"+key.Scope+
 		",SignedHeaders="+signedHeaders+",Signature="+key.Sign(awssign.Algorithm, timestamp, "", digest))
-	response, err := t.transport.RoundTrip(request)
+	response, err := t.sendRequest(request)
 	if err != nil {
 		return "", false
 	}

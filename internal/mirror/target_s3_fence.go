@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -27,9 +28,9 @@ func (t *s3Target) runWithUpload(ctx context.Context, w *write, use func() error
 	input := t.buildPutInput(w)
 	upload, err := t.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 		Bucket: input.Bucket, Key: input.Key, Metadata: input.Metadata, ContentType: input.ContentType,
-		ContentEncoding: input.ContentEncoding, ContentLanguage: input.ContentLanguage, Expires: input.Expires,
+		ContentEncoding: input.ContentEncoding, ContentLanguage: input.ContentLanguage,
 		ContentDisposition: input.ContentDisposition, CacheControl: input.CacheControl, Tagging: input.Tagging,
-	})
+	}, w.setExpires)
 	if err != nil {
 		return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
 	}
@@ -46,13 +47,19 @@ func (t *s3Target) runWithUpload(ctx context.Context, w *write, use func() error
 func (t *s3Target) runWithIntent(
 	ctx context.Context, manifest *write, _ []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
 ) error {
-	return t.runWithUpload(ctx, manifest, func() error {
-		content, err := manifest.openManifest(ctx)
-		if err != nil {
-			return err
-		}
+	reader, err := manifest.openManifest(ctx)
+	if err != nil {
+		return err
+	}
+	closeReader := sync.OnceValue(reader.Close)
+	defer closeReader()
+	content, err := manifest.bufferContent(reader)
+	if err != nil {
+		return err
+	}
+	return t.runWithUpload(ctx, manifest, func() (err error) {
 		manifest.parts, err = t.uploadParts(ctx, manifest, content)
-		_ = content.Close()
+		_ = closeReader()
 		if err != nil {
 			return objectio.WrapError("put", t.bucket, manifest.key, err)
 		}
@@ -145,7 +152,10 @@ func (t *s3Target) fenceManifests(
 	for _, object := range objects {
 		objectsByKey[object.Key] = object
 		for directory := range runfence.ListDirectories(object.Key) {
-			directories[directory] = true
+			// The uploads of an object's own key are aborted with it.
+			if directory+runs.ManifestName != object.Key {
+				directories[directory] = true
+			}
 		}
 	}
 	isListed = map[string]bool{}
@@ -154,7 +164,7 @@ func (t *s3Target) fenceManifests(
 			object, isSelected := objectsByKey[directory+file.Path]
 			isRepaired := (replacement != nil) && (file.Size == replacement.source.Size) &&
 				(file.Checksum == replacement.stamp.checksum)
-			if isSelected && mayHoldFile(object, file) && !isRepaired {
+			if isSelected && (object.matchFile(file) != runs.FileDiffers) && !isRepaired {
 				isListed[object.Key] = true
 			}
 			return nil
@@ -182,7 +192,7 @@ func (t *s3Target) fenceManifest(
 		return err
 	}
 	defer reader.Close()
-	_, err = visitManifestFiles(reader, info, visit)
+	_, err = runs.VisitManifestFiles(reader, info, visit)
 	return err
 }
 
@@ -204,20 +214,29 @@ func (t *s3Target) abortReplacement(ctx context.Context, key string, ownUploadID
 
 // abortUploads aborts each upload of key but ownUploadID, which may be nil.
 func (t *s3Target) abortUploads(ctx context.Context, key string, ownUploadID *string) error {
-	// The uploads of the key precede those of all longer keys.
-	listing, err := t.client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: &t.bucket, Prefix: &key})
-	if err != nil {
-		return convertS3Error(err)
-	}
-	for _, upload := range listing.Uploads {
-		if (aws.ToString(upload.Key) == key) && (aws.ToString(upload.UploadId) != aws.ToString(ownUploadID)) {
-			err := t.abortUpload(ctx, key, upload.UploadId)
+	input := &s3.ListMultipartUploadsInput{Bucket: &t.bucket, Prefix: &key, EncodingType: types.EncodingTypeUrl}
+	for {
+		page, err := t.client.ListMultipartUploads(ctx, input)
+		if err != nil {
+			return convertS3Error(err)
+		}
+		// The uploads of the key precede those of all longer keys.
+		isLastOfKey := false
+		for _, upload := range page.Uploads {
+			uploadKey, err := decodeListedKey(upload.Key, page.EncodingType)
+			isLastOfKey = uploadKey == key
+			if (err == nil) && isLastOfKey && (aws.ToString(upload.UploadId) != aws.ToString(ownUploadID)) {
+				err = t.abortUpload(ctx, key, upload.UploadId)
+			}
 			if (err != nil) && !errors.Is(err, objectio.ErrUploadNotFound) {
 				return err
 			}
 		}
+		if !isLastOfKey || !aws.ToBool(page.IsTruncated) {
+			return nil
+		}
+		input.KeyMarker, input.UploadIdMarker = &key, page.NextUploadIdMarker
 	}
-	return nil
 }
 
 func (t *s3Target) abortUpload(ctx context.Context, key string, uploadID *string) error {

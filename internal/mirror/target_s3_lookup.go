@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"mime"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -109,7 +108,7 @@ func (l *s3Lookup) lookUpAll(ctx context.Context) ([]targetObject, error) {
 		if err == nil {
 			l.objects[index], err = l.lookUpObject(ctx, l.keys[index])
 		}
-		if errors.Is(err, objectio.ErrInvalidArgument) {
+		if errors.Is(err, objectio.ErrInvalidArgument) || (errors.Is(err, objectio.ErrUnavailable) && !isStoreFailure(err)) {
 			l.objects[index].err = err
 			return nil
 		}
@@ -169,7 +168,7 @@ func (l *s3Lookup) listRange(ctx context.Context, indexes []int) error {
 		listed := make(map[string]types.Object, len(page.Contents))
 		lastKey := ""
 		for _, object := range page.Contents {
-			key, err := url.QueryUnescape(aws.ToString(object.Key))
+			key, err := decodeListedKey(object.Key, page.EncodingType)
 			if err != nil {
 				return err
 			}
@@ -203,6 +202,7 @@ func (l *s3Lookup) decideKey(index int, listed map[string]types.Object) (isDecid
 // confirmObject fails with ErrPreconditionFailed unless the key of expected still has its ETag and its stamp.
 func (t *s3Target) confirmObject(ctx context.Context, expected targetObject) error {
 	current, err := t.lookUpObject(ctx, expected.Key)
+	err = cmp.Or(err, current.err)
 	if (err == nil) && ((current.ETag != expected.ETag) || (current.stamp != expected.stamp)) {
 		return fmt.Errorf("%w: the object was replaced or deleted at the target", objectio.ErrPreconditionFailed)
 	}
@@ -244,6 +244,16 @@ func (t *s3Target) lookUpObject(ctx context.Context, key string) (targetObject, 
 		}
 	}
 	object.stamp = decodeStamp(object.ObjectInfo)
+	if object.stamp != (stamp{}) {
+		var isValid bool
+		isValid, object.err = t.hasStampedContent(ctx, object)
+		if isStoreFailure(object.err) {
+			return targetObject{}, object.err
+		}
+		if !isValid {
+			object.stamp = stamp{}
+		}
+	}
 	object.IsImmutable = object.stamp.isImmutable
 	return object, nil
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"mime"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
@@ -40,7 +40,7 @@ func (t *s3Target) buildPutInput(w *write) *s3.PutObjectInput {
 	for name, value := range userMetadata {
 		userMetadata[name] = mime.BEncoding.Encode("UTF-8", value)
 	}
-	userMetadata[stampName] = w.stamp.encode(w.source)
+	userMetadata[stampName], userMetadata[layoutName] = w.stamp.encode(w.source), encodeLayout(w)
 	getHeader := func(name string) *string {
 		if systemMetadata[name] == "" {
 			return nil
@@ -52,10 +52,6 @@ func (t *s3Target) buildPutInput(w *write) *s3.PutObjectInput {
 		ContentEncoding: getHeader("Content-Encoding"), ContentLanguage: getHeader("Content-Language"),
 		ContentDisposition: getHeader("Content-Disposition"), CacheControl: getHeader("Cache-Control"),
 	}
-	expires, err := http.ParseTime(systemMetadata["Expires"])
-	if err == nil {
-		input.Expires = &expires
-	}
 	tags := url.Values{}
 	for name, value := range w.source.Tags {
 		tags.Set(name, value)
@@ -66,37 +62,72 @@ func (t *s3Target) buildPutInput(w *write) *s3.PutObjectInput {
 	return input
 }
 
-// createObject writes an absent key. The first time, it checks that a repetition is refused.
-func (t *s3Target) createObject(ctx context.Context, w *write, content []byte) error {
-	put := func() error {
-		if w.isFenced {
-			return t.uploadObject(ctx, w, bytes.NewReader(content))
-		}
-		// No process can revoke this put, and another may have copied and deleted the key since the lookups.
-		if time.Since(w.previous.observedAt) > maxAbsenceAge {
-			err := w.confirmSource(ctx, w.source)
-			if err != nil {
-				return err
-			}
-		}
-		input := t.buildPutInput(w)
-		input.Body, input.ContentMD5, input.IfNoneMatch = bytes.NewReader(content), computeContentMD5(content), new("*")
-		etag, isStored := t.putDirectly(ctx, input, content)
-		if isStored {
-			t.created.addObject(w.key, etag, w.stamp)
-			return nil
-		}
-		output, err := t.client.PutObject(ctx, input)
-		if err == nil {
-			t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp)
-		}
-		return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
+func (w *write) getExpires() string { return w.source.SystemMetadata["Expires"] }
+
+// setExpires is an option of the SDK, whose own field holds only a date. S3 stores any text.
+func (w *write) setExpires(options *s3.Options) {
+	if w.getExpires() != "" {
+		options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("Expires", w.getExpires()))
 	}
-	err := put()
-	if (err == nil) && !t.isProbed.Swap(true) && (put() == nil) {
+}
+
+// createObject writes the content of w to an absent key. Until the store has refused a repetition, it sends one.
+func (t *s3Target) createObject(ctx context.Context, w *write) error {
+	err := t.putIfAbsent(ctx, w)
+	if (err != nil) || t.isProbed.Swap(true) {
+		return err
+	}
+	err = t.putIfAbsent(ctx, w)
+	if err == nil {
 		return errConditionsIgnored
 	}
-	return err
+	// A key that may not replace an object is refused too.
+	isRefused := errors.Is(err, objectio.ErrPreconditionFailed) || errors.Is(err, objectio.ErrPermissionDenied)
+	t.isProbed.Store(isRefused && (getStatusCode(err) != 0))
+	return nil
+}
+
+func (t *s3Target) putIfAbsent(ctx context.Context, w *write) error {
+	if w.isFenced {
+		return t.uploadObject(ctx, w, bytes.NewReader(w.content))
+	}
+	// No process can revoke this put, and another may have copied and deleted the key since the lookups.
+	if time.Since(w.previous.observedAt) > maxAbsenceAge {
+		err := w.confirmSource(ctx, w.source)
+		if err != nil {
+			return err
+		}
+	}
+	input := t.buildPutInput(w)
+	input.Body, input.IfNoneMatch = bytes.NewReader(w.content), new("*")
+	input.ContentMD5 = new(base64.StdEncoding.EncodeToString(w.getContentMD5()))
+	etag, isStored := t.putDirectly(ctx, input, w)
+	if isStored {
+		t.created.addObject(w.key, etag, w.stamp)
+		return nil
+	}
+	output, err := t.client.PutObject(ctx, input, w.setExpires)
+	if err == nil {
+		t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp)
+	}
+	return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
+}
+
+// bufferContent sets the content of an object of one part, and returns the reader that replaces source.
+// The buffer is not from a pool, since net/http may still read it after a request has ended.
+func (w *write) bufferContent(source io.Reader) (io.Reader, error) {
+	if w.source.Size > minPartBytes {
+		return source, nil
+	}
+	if w.content == nil {
+		content := bytes.NewBuffer(make([]byte, 0, w.source.Size+bytes.MinRead))
+		_, err := content.ReadFrom(source)
+		if err != nil {
+			return nil, err
+		}
+		w.content = content.Bytes()
+	}
+	return bytes.NewReader(w.content), nil
 }
 
 // readPart reads the next sizeBytes of source. The caller must call release, also after an error.
@@ -121,21 +152,20 @@ func (t *s3Target) readPart(
 }
 
 func (t *s3Target) putObject(ctx context.Context, w *write, source io.Reader) error {
-	if !w.previous.isAbsent() || w.isFenced || (w.source.Size > minPartBytes) {
-		return t.uploadObject(ctx, w, source)
-	}
-	content, release, err := t.readPart(ctx, source, w.source.Size, true)
-	defer release()
+	source, err := w.bufferContent(source)
 	if err != nil {
 		return err
 	}
-	return t.createObject(ctx, w, content)
+	if !w.previous.isAbsent() || w.isFenced || (w.source.Size > minPartBytes) {
+		return t.uploadObject(ctx, w, source)
+	}
+	return t.createObject(ctx, w)
 }
 
 func (t *s3Target) uploadParts(
 	parent context.Context, w *write, source io.Reader,
 ) ([]types.CompletedPart, error) {
-	partBytes := max(minPartBytes, 1+w.source.Size/objectio.MaxPartCount)
+	partBytes := computePartBytes(w.source.Size)
 	parts := make([]types.CompletedPart, max(1, (w.source.Size+partBytes-1)/partBytes))
 	group, ctx := errgroup.WithContext(parent)
 	for index := range parts {

@@ -16,15 +16,19 @@ import (
 // ErrFileIsListed means that an object was not deleted, because a current manifest lists it.
 var ErrFileIsListed = errors.New("the manifest of a run lists it")
 
-// VisitManifestFiles passes the files of a manifest of sizeBytes to visit, in order, and keeps none. It stops at the
-// first error. isManifest is false for another program's file, even if some of its entries have been visited.
-func VisitManifestFiles(source io.Reader, sizeBytes int64, visit func(ManifestFile) error) (isManifest bool, _ error) {
+// VisitManifestFiles passes the files that source lists to visit, in order, and keeps none. It stops at the first error.
+// manifest is the result of a lookup. isManifest is false for another program's file, even if some of its entries have
+// been visited. An unknown format is such a file, unless the manifest is published.
+func VisitManifestFiles(
+	source io.Reader, manifest objectio.ObjectInfo, visit func(ManifestFile) error,
+) (isManifest bool, _ error) {
 	var visitErr error
-	_, err := decodeManifest(source, sizeBytes, func(file *ManifestFile) bool {
+	_, err := decodeManifest(source, manifest.Size, func(file *ManifestFile) bool {
 		visitErr = visit(*file)
 		return visitErr == nil
 	})
-	if errors.Is(err, objectio.ErrInvalidManifest) && !errors.Is(err, errLaterFormat) {
+	isLaterRun := errors.Is(err, errLaterFormat) && GetManifestOrigin(manifest).IsPublished()
+	if errors.Is(err, objectio.ErrInvalidManifest) && !isLaterRun {
 		return false, nil
 	}
 	return true, errors.Join(err, visitErr)
@@ -49,14 +53,13 @@ func (c *Client) DeleteUnlisted(
 	for _, object := range objects {
 		errorsByKey[object.Key] = nil
 	}
-	keepIfSelected := func(key string) bool {
+	keepIfSelected := func(key string) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		_, isSelected := errorsByKey[key]
 		if isSelected {
 			errorsByKey[key] = ErrFileIsListed
 		}
-		return false
 	}
 	c.refreshFenceEpoch(ctx)
 	deleter := &runfence.Deleter{
@@ -69,8 +72,7 @@ func (c *Client) DeleteUnlisted(
 			return c.objects.FenceBatch(ctx, bucket, members)
 		},
 		SelectAction: func(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
-			_, err := c.HasListedKey(ctx, bucket, manifest.Key, keepIfSelected)
-			return runfence.IgnoreManifest, err
+			return runfence.IgnoreManifest, c.visitListedKeys(ctx, bucket, manifest.Key, keepIfSelected)
 		},
 		OnKept: func(object runfence.Object, _ string) { keepIfSelected(object.Key) },
 	}
@@ -90,4 +92,23 @@ func (c *Client) DeleteUnlisted(
 		errorsByKey[requests[index].Key] = result.Err
 	}
 	return errorsByKey, err
+}
+
+// visitListedKeys visits the other keys that the current object of manifestKey lists, if that is a manifest.
+func (c *Client) visitListedKeys(ctx context.Context, bucket, manifestKey string, visit func(key string)) error {
+	reader, err := c.objects.Get(ctx, bucket, manifestKey, objectio.GetOptions{})
+	if errors.Is(err, objectio.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	_, err = VisitManifestFiles(reader, reader.Info(), func(file ManifestFile) error {
+		if file.Path != ManifestName {
+			visit(getManifestDirectory(manifestKey) + file.Path)
+		}
+		return nil
+	})
+	return err
 }
