@@ -50,7 +50,7 @@ type change struct {
 // needsRead reports whether decideAction may read either object.
 func (m *Mirror) needsRead(source objectio.ObjectInfo, object targetObject) bool {
 	return (source.Version != 0) && !object.isAbsent() && !m.isCopyOf(object, source) &&
-		(!hasContentChecksum(source) || !hasContentChecksum(object.ObjectInfo))
+		(!hasContentChecksum(source) || !hasContentChecksum(object.ObjectInfo) || object.mayBeReclaimed)
 }
 
 func (m *Mirror) isOwnCopy(object targetObject) bool { return object.stamp.origin == m.origin }
@@ -86,7 +86,29 @@ func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, o
 	default:
 		c.err = m.compareVersions(ctx, c, originalVersion != 0)
 	}
+	isKept := (source.Version != 0) && (c.action == keepObject) && (c.err == nil)
+	if isKept && object.mayBeReclaimed && !m.isCopyOf(object, source) {
+		c.err = m.restoreReclaimedContent(ctx, c)
+	}
 	return c
+}
+
+// restoreReclaimedContent rewrites an equal object that the target had removed before a recovery.
+// It keeps any other, since that may be unreadable only for now.
+func (m *Mirror) restoreReclaimedContent(ctx context.Context, c *change) (err error) {
+	if c.object.Version == m.getOriginalVersion(c.source) {
+		c.difference = differsInStamp
+	} else if c.difference == differsInContent {
+		c.difference, err = m.findDifference(ctx, c)
+	}
+	if (err != nil) || (c.difference != differsInStamp) {
+		return err
+	}
+	isReclaimed, err := m.target.isReclaimed(ctx, c.object)
+	if isReclaimed {
+		c.action = writeObject
+	}
+	return wrapSiteError("target", err)
 }
 
 func (m *Mirror) lacksImmutability(c *change) bool {

@@ -49,3 +49,6 @@ func (m *Mirror) CopyAsRunFile(ctx context.Context, key string) error {
 
 // LimitQueueToOneBatch requires that no batch has more than minBatchWeight keys.
 func (m *Mirror) LimitQueueToOneBatch() { m.queueCapacity = minBatchWeight }
+
+// LimitProblems replaces maxProblemCount.
+func (m *Mirror) LimitProblems(problemCount int) { m.status.problemCapacity = problemCount }

@@ -1,7 +1,9 @@
 package mirror_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -131,5 +133,26 @@ func TestWriteAfterRecoveryReplacesNoLostVersion(t *testing.T) {
 		siteA.putText("restored", "2")
 		requireCatchUp(siteA, siteB, mirror.Options{})
 		siteB.requireText("restored", "2")
+	})
+}
+
+func TestFailbackRestoresContentThatWasReclaimedBeforeRecovery(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		content := generateContent(1 << 20)
+		siteA.putText("intact", content)
+		intactBytes := siteA.MeasureStorageBytes()
+		siteA.putText("reclaimed", content)
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		restore := siteA.recoverFromBackup()
+		siteA.deleteKey("reclaimed")
+		siteA.WaitUntil(10*time.Minute, func() error {
+			if siteA.MeasureStorageBytes() > intactBytes+int64(len(content))/4 {
+				return errors.New("the fragments are not reclaimed")
+			}
+			return nil
+		})
+		restore()
+		require.EqualValues(t, 1, requireCatchUp(siteB, siteA, mirror.Options{}).CopiedObjectCount)
+		siteA.requireText("reclaimed", content)
 	})
 }

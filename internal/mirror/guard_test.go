@@ -307,3 +307,19 @@ func TestRunWithAnotherProgramsManifestIsCopiedAndDeleted(t *testing.T) {
 		require.Equal(t, []string{"app/manifest.json"}, target.listKeys())
 	})
 }
+
+func TestConflictsOfFilesDoNotHideTheirManifestFromSweep(t *testing.T) {
+	runWithEachTarget(t, func(t *testing.T, source, target *site) {
+		source.publishFiles("42", map[string]string{"a": "1"})
+		requireCatchUp(source, target, mirror.Options{})
+		source.removeRun("42")
+		source.putWithOptions("42/a", "2", client.PutOptions{IsImmutable: true})
+		m, closeAll := newMirror("mirror", source, target, mirror.Options{DeleteDelay: 10 * time.Second})
+		m.LimitProblems(1)
+		followUntilStop(t, m, closeAll)
+		time.Sleep(time.Second)
+		directory := source.publishFiles("42", map[string]string{"a": "2"})
+		target.waitForText("42/manifest.json", source.requireAnyText("42/manifest.json"))
+		target.requireRun("42", directory)
+	})
+}

@@ -21,7 +21,7 @@ type modelObject struct {
 	version uint64
 	content string
 	// attributes describes the user metadata and the tags.
-	attributes string
+	attributes [2]string
 }
 
 // snapshot maps each key of a site to its current version.
@@ -103,8 +103,8 @@ type modelCommand struct {
 	// after is the target's snapshot after the command.
 	after snapshot
 	// deleteDelay is 0 without --delete-after.
-	deleteDelay                         time.Duration
-	overwrites, isWriteOnce, isCaughtUp bool
+	deleteDelay                                 time.Duration
+	overwrites, usesS3, isWriteOnce, isCaughtUp bool
 }
 
 // findViolation returns the first broken promise, or nil.
@@ -160,6 +160,15 @@ func (c modelCommand) isMirrored(key string) bool {
 	object, copied := c.source.current[key], c.after[key]
 	original, isCopy := c.findOriginal(key)
 	hasLaterVersion := isCopy && (copied.version > original.version)
+	_, isOwnCopy := c.target.originals[versionKey{key, copied.version}]
+	if c.usesS3 && !isOwnCopy && (copied == c.target.current[key]) {
+		// Another writer's object in an S3 store may have further attributes.
+		for index, attributes := range object.attributes {
+			if attributes == "map[]" {
+				copied.attributes[index] = attributes
+			}
+		}
+	}
 	return hasLaterVersion ||
 		((removeVersions(copied.content) == removeVersions(object.content)) && (copied.attributes == object.attributes))
 }
@@ -204,8 +213,8 @@ func (c modelCommand) recordCommand() {
 	c.target.recordChange(c.after, time.Now())
 }
 
-func describeAttributes(userMetadata, tags map[string]string) string {
+func describeAttributes(userMetadata, tags map[string]string) [2]string {
 	userMetadata = maps.Clone(userMetadata)
 	maps.DeleteFunc(userMetadata, func(name, _ string) bool { return strings.HasPrefix(name, "cpstore-mirror") })
-	return fmt.Sprint(userMetadata, tags)
+	return [2]string{fmt.Sprint(userMetadata), fmt.Sprint(tags)}
 }

@@ -181,7 +181,8 @@ func (p *property) runCommand(source, target *modelledSite, options mirror.Optio
 		source.name, options.ReplacesConflicts, options.AdoptsEqualObjects, options.DeleteDelay, err)
 	command := modelCommand{
 		source: source.model, target: target.model, after: target.readSnapshot(), deleteDelay: options.DeleteDelay,
-		overwrites: options.ReplacesConflicts, isWriteOnce: p.isWriteOnce && (target == p.siteB), isCaughtUp: err == nil,
+		overwrites: options.ReplacesConflicts, isWriteOnce: p.isWriteOnce && (target == p.siteB),
+		usesS3: target.usesS3, isCaughtUp: err == nil,
 	}
 	require.NoError(p.t, command.findViolation(), strings.Join(p.steps, "\n"))
 	for key, object := range target.model.current {

@@ -56,6 +56,8 @@ type status struct {
 	// readTime returns the time of the source cluster.
 	readTime func() time.Time
 	logger   *slog.Logger
+	// problemCapacity is maxProblemCount, except in tests.
+	problemCapacity int
 
 	mutex    sync.Mutex
 	counters Status
@@ -75,7 +77,8 @@ type status struct {
 
 func newStatus(readTime func() time.Time, logger *slog.Logger) *status {
 	return &status{
-		readTime: readTime, logger: logger, pendingTimes: map[*time.Time]bool{}, problems: map[string]*problem{},
+		readTime: readTime, logger: logger, problemCapacity: maxProblemCount,
+		pendingTimes: map[*time.Time]bool{}, problems: map[string]*problem{},
 	}
 }
 
@@ -144,7 +147,7 @@ func (s *status) recordResults(items []*item) {
 		case it.err == nil:
 			delete(s.problems, it.key)
 			continue
-		case (p == nil) && (len(s.problems) >= maxProblemCount):
+		case (p == nil) && (len(s.problems) >= s.problemCapacity):
 			s.droppedCount++
 			if !isConflict(it.err) {
 				s.droppedTime = selectEarlier(s.droppedTime, it.committedAt)

@@ -29,6 +29,8 @@ type Target interface {
 	lookUpContents(ctx context.Context, keys []string) ([]targetObject, error)
 	// openObject fails with ErrPreconditionFailed if object has been replaced.
 	openObject(ctx context.Context, object targetObject) (io.ReadCloser, error)
+	// isReclaimed reads the first byte of an object with mayBeReclaimed, and reports whether its fragments are gone.
+	isReclaimed(ctx context.Context, object targetObject) (bool, error)
 	// openManifest reads the current object of key. It fails with ErrNotFound only if the key is known to be absent.
 	openManifest(ctx context.Context, key string) (io.ReadCloser, objectio.ObjectInfo, error)
 	// fetchView returns the current map of a cluster, and nil for an S3 store.
@@ -71,6 +73,8 @@ type targetObject struct {
 	stamp        stamp
 	// ifStillAbsent is that of objectio.KeyState.
 	ifStillAbsent objectio.Condition
+	// mayBeReclaimed is set for a version from before a recovery, which may have restored it without its fragments.
+	mayBeReclaimed bool
 	// observedAt precedes the lookups at both sites.
 	observedAt time.Time
 	// err is set if the store refuses this key alone.

@@ -89,7 +89,8 @@ func (t *clusterTarget) lookUpBatch(
 		state.Info.IsImmutable = state.Info.IsImmutable || (t.bucket.IsWriteOnce && (state.Info.Version != 0))
 		objects[index] = targetObject{
 			ObjectInfo: state.Info, renewalIndex: state.RenewalIndex, stamp: decodeStamp(state.Info),
-			ifStillAbsent: state.IfStillAbsent,
+			ifStillAbsent:  state.IfStillAbsent,
+			mayBeReclaimed: (state.Info.Size > 0) && objectio.MayPredateRecovery(t.objects.GetRouter().View(), state.Info),
 		}
 	})
 	return objects, err
@@ -97,6 +98,15 @@ func (t *clusterTarget) lookUpBatch(
 
 func (t *clusterTarget) openObject(ctx context.Context, object targetObject) (io.ReadCloser, error) {
 	return t.objects.Get(ctx, t.bucket.Name, object.Key, objectio.GetOptions{IfVersion: object.Version})
+}
+
+func (t *clusterTarget) isReclaimed(ctx context.Context, object targetObject) (bool, error) {
+	options := objectio.GetOptions{IfVersion: object.Version, Range: &objectio.Range{Length: 1}}
+	err := t.objects.ReadAndDiscard(ctx, t.bucket.Name, object.Key, options)
+	if errors.Is(err, objectio.ErrUnreadable) {
+		return true, nil
+	}
+	return false, err
 }
 
 func (t *clusterTarget) openManifest(ctx context.Context, key string) (io.ReadCloser, objectio.ObjectInfo, error) {

@@ -145,6 +145,8 @@ func (t *s3Target) openManifest(ctx context.Context, key string) (io.ReadCloser,
 	return output.Body, info, nil
 }
 
+func (*s3Target) isReclaimed(context.Context, targetObject) (bool, error) { return false, nil }
+
 func (*s3Target) fetchView(context.Context) (*clustermap.View, error) { return nil, nil }
 
 func (t *s3Target) putSmallObjects(ctx context.Context, writes []*write) {
