@@ -98,9 +98,15 @@ func (m *Mirror) lookUpSource(
 	return states, nil
 }
 
+// needsImmutableCopy leaves a file of an unfinished publish in place to the commit of its run, since a mount hides
+// any other immutable object that no manifest lists.
+func needsImmutableCopy(source objectio.ObjectInfo) bool {
+	return source.IsImmutable && !objectio.AwaitsManifest(source)
+}
+
 func (m *Mirror) newWrite(it *item, c *change) *write {
 	source := c.source
-	s := stamp{origin: m.origin, version: source.Version, isImmutable: source.IsImmutable}
+	s := stamp{origin: m.origin, version: source.Version, isImmutable: needsImmutableCopy(source)}
 	if !m.isTargetCluster() && hasContentChecksum(source) {
 		s.checksum = source.Checksum
 	}

@@ -112,7 +112,7 @@ func (m *Mirror) restoreReclaimedContent(ctx context.Context, c *change) (err er
 }
 
 func (m *Mirror) lacksImmutability(c *change) bool {
-	return m.isTargetCluster() && c.source.IsImmutable && !c.object.IsImmutable
+	return m.isTargetCluster() && needsImmutableCopy(c.source) && !c.object.IsImmutable
 }
 
 // compareWithOriginal decides about a source that is a copy of the target's object, or of an earlier version of it.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/mirror"
@@ -486,4 +487,19 @@ func TestLoadTarget(t *testing.T) {
 	target, err := mirror.LoadTarget(path, 0)
 	require.NoError(t, err)
 	require.NoError(t, target.Close())
+}
+
+// A mount hides an immutable object that no manifest lists, unless it awaits one.
+func TestPlainFileStaysVisibleUntilItsRunIsCommitted(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		source.putText("42/a", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		source.publishInPlace("42")
+		p := newPause()
+		target.beforeWrite = p.waitAtKey("42/manifest.json")
+		var beforeCommit client.ObjectInfo
+		runPausedMirror(source, target, mirror.Options{}, p, func() { beforeCommit = target.statKey("42/a") })
+		require.True(t, beforeCommit.IsImmutable && objectio.AwaitsManifest(beforeCommit))
+		require.False(t, objectio.AwaitsManifest(target.statKey("42/a")))
+	})
 }

@@ -63,6 +63,8 @@ type runCopy struct {
 type storedVersion struct {
 	version     uint64
 	isMultipart bool
+	// awaitsManifest means that a mount shows it without a manifest, which its renewal must not change.
+	awaitsManifest bool
 }
 
 // copyManifest is the processor of one key that is named like a manifest.
@@ -256,7 +258,9 @@ func (r *runCopy) compareFiles(
 		}
 		if isStored {
 			stored = append(stored, storedFile{&files[index], &objects[index]})
-			r.windowVersions[file.Path] = storedVersion{objects[index].Version, objects[index].PartCount > 0}
+			r.windowVersions[file.Path] = storedVersion{
+				objects[index].Version, objects[index].PartCount > 0, !needsImmutableCopy(objects[index].ObjectInfo),
+			}
 		} else {
 			missing = append(missing, file)
 		}
@@ -378,11 +382,18 @@ func (r *runCopy) copyOwnShare(ctx context.Context, files []runs.ManifestFile) (
 func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, renew renewer) error {
 	// An earlier try may have left some.
 	r.versions = nil
+	var waitEnds []*protocol.RenewMember
 	renewFiles := func(ctx context.Context, files []runs.ManifestFile) error {
 		members := make([]*protocol.RenewMember, len(files))
 		for index, stored := range r.versions[:len(files)] {
 			file := &files[index]
 			members[index] = runs.NewFileRenewal(r.directory+file.Path, stored.version, stored.isMultipart, file)
+			if stored.awaitsManifest {
+				members[index].ManifestWait = protocol.ManifestWait_MANIFEST_WAIT_BEGIN
+				waitEnds = append(waitEnds, &protocol.RenewMember{
+					Key: members[index].Key, Version: stored.version, ManifestWait: protocol.ManifestWait_MANIFEST_WAIT_END,
+				})
+			}
 		}
 		r.versions = r.versions[len(files):]
 		return renew(ctx, members)
@@ -407,5 +418,9 @@ func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, r
 		return err
 	}
 	r.manifest.condition = condition
-	return r.putManifest(ctx)
+	err = r.putManifest(ctx)
+	if (err != nil) || (len(waitEnds) == 0) {
+		return err
+	}
+	return r.target.endManifestWait(ctx, waitEnds)
 }

@@ -46,6 +46,8 @@ type Target interface {
 	runWithIntent(
 		ctx context.Context, manifest *write, files []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
 	) error
+	// endManifestWait follows the commit of a run, for the files that were mutable before their renewal.
+	endManifestWait(ctx context.Context, members []*protocol.RenewMember) error
 	// abortReplacements fails the replacements of keys that are in transit, unless the store has renewals.
 	abortReplacements(ctx context.Context, keys []string) error
 	// deleteObjects is runs.Client.DeleteUnlisted.

@@ -244,7 +244,12 @@ func (t *clusterTarget) putPlan(
 }
 
 func (t *clusterTarget) updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error {
-	err := t.renewVersions(ctx, []*protocol.RenewMember{{Key: object.Key, Version: object.Version}}, source.IsImmutable)
+	member := &protocol.RenewMember{Key: object.Key, Version: object.Version}
+	if needsImmutableCopy(source) {
+		// If it is a file of a run, its manifest may still be in transit.
+		member.ManifestWait = protocol.ManifestWait_MANIFEST_WAIT_BEGIN
+	}
+	err := t.renewVersions(ctx, []*protocol.RenewMember{member}, needsImmutableCopy(source))
 	if (err != nil) || maps.Equal(object.Tags, source.Tags) {
 		return err
 	}
@@ -263,6 +268,14 @@ func (*clusterTarget) abortReplacements(context.Context, []string) error { retur
 
 func (t *clusterTarget) renewObjects(ctx context.Context, members []*protocol.RenewMember) error {
 	return t.renewVersions(ctx, members, true)
+}
+
+func (t *clusterTarget) endManifestWait(ctx context.Context, members []*protocol.RenewMember) error {
+	if t.objects.GetRouter().View().Settings().Revision < protocol.Revision5 {
+		return nil
+	}
+	_, err := t.objects.RenewBatch(ctx, t.bucket.Name, members, false)
+	return err
 }
 
 func (t *clusterTarget) renewVersions(ctx context.Context, members []*protocol.RenewMember, makesImmutable bool) error {

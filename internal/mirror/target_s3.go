@@ -23,6 +23,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // writeOnceHeader is in the listings of a cpstore gateway.
@@ -146,6 +147,8 @@ func (t *s3Target) openManifest(ctx context.Context, key string) (io.ReadCloser,
 }
 
 func (*s3Target) isReclaimed(context.Context, targetObject) (bool, error) { return false, nil }
+
+func (*s3Target) endManifestWait(context.Context, []*protocol.RenewMember) error { return nil }
 
 func (*s3Target) fetchView(context.Context) (*clustermap.View, error) { return nil, nil }
 

@@ -22,9 +22,6 @@ func (m *ManifestCheck) NewStoredRun(manifest objectio.ObjectInfo) *StoredRun {
 	return &StoredRun{client: m.client, manifest: manifest, contents: &m.contents}
 }
 
-// MayBeRunManifest reports whether the result of a lookup has the content type of a manifest.
-func MayBeRunManifest(info objectio.ObjectInfo) bool { return hasManifestContentType(info) }
-
 // GetManifestInfo describes the manifest's object.
 func (r *StoredRun) GetManifestInfo() objectio.ObjectInfo { return r.manifest }
 
