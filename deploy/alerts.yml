@@ -225,7 +225,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The mirror of {{ $labels.bucket }} is {{ $value | humanizeDuration }} behind."
-          description: "Its log names an outage or the keys that fail. Otherwise raise --bandwidth, or add processes with --share."
+          description: "+Inf means that it has not yet compared all keys. Its log names an outage or the keys that fail. Otherwise raise --bandwidth, or add processes with --share."
       - alert: CpstoreMirrorConflicts
         expr: cpstore_mirror_conflicts > 0
         for: 15m

@@ -32,10 +32,40 @@ and commits on that intent. It deletes through `runfence.Deleter`, and ignores a
 The manifest's bytes are kept, with the source's version numbers. A reader trusts those only for multipart objects, and the mirror writes none at a cluster.
 
 **Deletes.** A sweep observes the target, then finds the key absent at the source, and then refreshes the source's map. So it sees each recovery that preceded its lookup,
-and keeps each copy whose version precedes that recovery.
+and keeps each copy whose version precedes that recovery, and each manifest that lists one.
 
 **Failback.** An object whose stamp names the target's bucket is a copy of one of the target's own versions. It replaces only a lower version, which a recovery has restored.
 Without that rule, `--overwrite` would have replaced the writes that were not yet mirrored at the failure by their own predecessors.
+
+### One guard
+
+Four paths destroyed copies: an overwrite in a cluster, one in an S3 store, the replacement of a leftover, and the sweep. Each had its own subset of the checks, and testers found a loss in each gap.
+Now `decideAction` only compares, and `checkReplaceable` precedes every write and delete.
+
+**Invariant.** What only the target holds is destroyed only by a later version whose writer had that one before it, by the delay, or by `--overwrite`. No whole run becomes partial.
+
+| The target has | The change needs |
+|---|---|
+| Nothing, and the source is a copy of the target's version | That version, or a file of that manifest, follows `Recovery.source_index`. Or `--overwrite`. |
+| Equal content and attributes | Nothing |
+| A copy of a later version than the source's | It is never made. |
+| Other content in a write-once bucket, while the source has the key | It is never made. |
+| Another writer's object, or a copy of a lost version | `--overwrite`, and other content must be mutable |
+| An immutable copy | The delay, or a run that needs its key if it is no manifest. It must follow the source's latest recovery. |
+| A manifest that differs only in its versions | The delay, `--overwrite`, or the atomic overwrite of an S3 store |
+| Content that a manifest above it lists | That manifest's delete. If the manifest cannot be read, the change is refused. |
+
+The guard's observations can become stale, so each has a counterpart in the write. The target's object is the condition. A delete repeats the last row after its fences, and so does an overwrite in an S3 store.
+An overwrite in a cluster needs no fence: a commit makes each file immutable first, which fails the overwrite, and an earlier overwrite fails that renewal. A manifest that an S3 tool puts after the guard has read its key follows no protocol, and can find a file replaced.
+
+A map records only the latest recovery of a shard. So a delete treats every earlier version as lost, and a failback treats a version that an earlier recovery has lost as deleted: both keep or report.
+Only an overwrite errs the other way, if the source is recovered twice and a client then writes the key before a failback.
+
+**Cost.** A batch with an overwrite refreshes the source's map once, so overwrites wait for the control group, and reads each manifest key above its keys. Creations cost nothing more.
+A sweep's lookup reads up to two rows and one history more for each candidate. None of that depends on the numbers of clients and servers.
+
+**Test.** `TestCommandsAgreeWithModel` draws 120 steps: puts, tags, nested runs, removals and undeletes at both sites, a recovery, and commands in both directions, a fifth of which are stopped or refused midway.
+Its model learns who wrote each version from the history, and reads no stamp. The earlier code failed 20 of 24 histories. `-property-seeds 150` runs 300.
 
 ### Absent keys in a cluster
 
@@ -107,7 +137,7 @@ A model that had not written them read these commits.
 | ab6e3f41, listings instead of `HeadObject` | Safe, since each write keeps its condition, but wrong for MinIO: 16 or more hidden keys counted as absent on every try, and stayed failures. Fixed. |
 | 98e889db, renewal without a second lookup | Safe: a renewal names the version whose content was checked. A repeated commit began with the versions that its earlier try had left, which could only fail it. Fixed. |
 | 76a9aef6, three races | Each fix holds. A replacement looked for a manifest that lists its key before its transfer, and so missed one that was committed during it. The rule above has replaced that. |
-| 28fcbbb2, a run that is published again | Safe. If a run returns and is removed again between two sweeps, its manifest keeps the earlier start of its delay. Its files do not, once they are copied again. |
+| 28fcbbb2, a run that is published again | Safe. But its manifest [kept an earlier delay](bugs/mirror-deletes-before-delay.md), and [no delete in transit failed](bugs/mirror-late-delete-of-republished-run.md). |
 
 Another model read `Condition.if_not_removed_since` (e5dcd566), and found it safe within one generation of a shard. `replaceVersion` is the only place that deletes a current version, and records each removal in the same transaction.
 The mark and the absence come from one snapshot, a stale period in the mark only makes it expire sooner, and members of packs pass the same check. The Bloom filter has no false negatives, so replicas agree.
@@ -120,7 +150,7 @@ It did not check a cloud service, TLS, virtual hosts, an abort that overlaps its
 
 ## Cost at 1,000 servers
 
-A follower is one watcher, and lists one key every 10 s, which is one request to each metadata server. A comparison lists the prefix, and looks each key up in batches at both sites.
+A follower is one watcher. Every 10 s it lists one key, fetches the end of each log and renews its positions, which is three requests to each metadata server, and it fetches a target cluster's map. A comparison lists the prefix, and looks each key up in batches at both sites.
 A server that is down costs what it costs any client. While a shard of either site has no leader, each batch with one of its keys waits, so the mirror stops and its lag grows.
 
 ## Speed
@@ -160,4 +190,5 @@ The cluster had no manifest at the end of any partition. Each run was whole at b
 ## Wrong guesses
 
 - `--adopt` skipped an object whose stamp named the target, as all others do, so a key that was written during a failover stayed a conflict for good. The test of the manual's procedure found that.
+- `cpstore-mirror` was taken to mean "the mirror wrote this version", but `undelete` restores metadata.
 - A batch held the locks of all its keys until its last large object was copied, which delayed unrelated runs.

@@ -88,7 +88,7 @@ func TestFailbackRestoresWhatWasLostAndNotWhatWasDeleted(t *testing.T) {
 
 // After a partial recovery, the manifest's own version is not lost either, and the check of the runs removes it.
 func TestManifestOfLostFilesIsKeptAndRestored(t *testing.T) {
-	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+	runWithSites(t, func(_ *testing.T, siteA, siteB *site) {
 		restore := siteA.recoverFromBackup()
 		directory := siteA.publishFiles("42", map[string]string{"a": "1"})
 		manifest := siteA.requireAnyText("42/manifest.json")

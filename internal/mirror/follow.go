@@ -45,7 +45,8 @@ func (m *Mirror) Follow(ctx context.Context) error {
 			return err
 		}
 		m.status.setCompared(false)
-		m.options.Logger.Warn("a site was recovered or its bucket created again, so all keys are compared", "error", err)
+		m.options.Logger.Warn("a site was recovered or its bucket created again, so all keys are compared",
+			"error", err)
 	}
 }
 
@@ -207,7 +208,9 @@ func (m *Mirror) probeSource(ctx context.Context, probes chan<- probe) error {
 
 // probeTarget fails with errTargetChanged once a cluster may have lost copies that it had in firstView.
 func (m *Mirror) probeTarget(ctx context.Context, firstView *clustermap.View) error {
-	getCreationTime := func(view *clustermap.View) int64 { return view.BucketByName(m.options.Bucket).GetCreatedUnixMs() }
+	getCreationTime := func(view *clustermap.View) int64 {
+		return view.BucketByName(m.options.Bucket).GetCreatedUnixMs()
+	}
 	for async.Sleep(ctx, probeInterval) == nil {
 		// The next write reports any error.
 		view, err := m.target.fetchView(ctx)

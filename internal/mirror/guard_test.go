@@ -116,7 +116,7 @@ func TestSweepKeepsWhatWriteOnceBucketCannotReplace(t *testing.T) {
 }
 
 func TestOverwriteKeepsFileOfCopiedRun(t *testing.T) {
-	runWithEachTarget(t, func(t *testing.T, source, target *site) {
+	runWithEachTarget(t, func(_ *testing.T, source, target *site) {
 		source.putText("42/own", "1")
 		requireCatchUp(source, target, mirror.Options{})
 		directory := target.publishFiles("incoming", map[string]string{"foreign": "1", "own": "1"})

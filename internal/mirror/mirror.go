@@ -3,6 +3,9 @@
 // It keeps no record of its progress. Listings and watches only name the keys to compare. For each key, it reads the
 // target's state, then the source's, and writes on the condition that the target is unchanged. So any number of
 // processes may run, pause and restart, and no key goes back to an older version.
+//
+// decideAction finds what a key needs, checkReplaceable whether that may destroy what the target has, and a Target
+// executes it.
 package mirror
 
 import (

@@ -391,7 +391,8 @@ func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, r
 			if stored.awaitsManifest {
 				members[index].ManifestWait = protocol.ManifestWait_MANIFEST_WAIT_BEGIN
 				waitEnds = append(waitEnds, &protocol.RenewMember{
-					Key: members[index].Key, Version: stored.version, ManifestWait: protocol.ManifestWait_MANIFEST_WAIT_END,
+					Key: members[index].Key, Version: stored.version,
+					ManifestWait: protocol.ManifestWait_MANIFEST_WAIT_END,
 				})
 			}
 		}

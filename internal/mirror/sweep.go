@@ -131,7 +131,8 @@ func (s *sweep) findObsoleteCopies(ctx context.Context, keys []string) (obsolete
 	if err != nil {
 		return nil, wrapSiteError("target", err)
 	}
-	states, err := s.lookUpSource(ctx, keys, objectio.LookupBatchOptions{IncludesMetadata: true, IncludesRemovals: true})
+	options := objectio.LookupBatchOptions{IncludesMetadata: true, IncludesRemovals: true}
+	states, err := s.lookUpSource(ctx, keys, options)
 	if err != nil {
 		return nil, err
 	}

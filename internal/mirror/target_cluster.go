@@ -89,8 +89,9 @@ func (t *clusterTarget) lookUpBatch(
 		state.Info.IsImmutable = state.Info.IsImmutable || (t.bucket.IsWriteOnce && (state.Info.Version != 0))
 		objects[index] = targetObject{
 			ObjectInfo: state.Info, renewalIndex: state.RenewalIndex, stamp: decodeStamp(state.Info),
-			ifStillAbsent:  state.IfStillAbsent,
-			mayBeReclaimed: (state.Info.Size > 0) && objectio.MayPredateRecovery(t.objects.GetRouter().View(), state.Info),
+			ifStillAbsent: state.IfStillAbsent,
+			mayBeReclaimed: (state.Info.Size > 0) &&
+				objectio.MayPredateRecovery(t.objects.GetRouter().View(), state.Info),
 		}
 	})
 	return objects, err

@@ -139,7 +139,8 @@ func (t *s3Target) openManifest(ctx context.Context, key string) (io.ReadCloser,
 		return nil, objectio.ObjectInfo{}, objectio.WrapError("get", t.bucket, key, convertS3Error(err))
 	}
 	info := objectio.ObjectInfo{
-		Bucket: t.bucket, Key: key, Size: aws.ToInt64(output.ContentLength), PartCount: 1, UserMetadata: output.Metadata,
+		Bucket: t.bucket, Key: key, Size: aws.ToInt64(output.ContentLength), PartCount: 1,
+		UserMetadata:   output.Metadata,
 		SystemMetadata: map[string]string{"Content-Type": aws.ToString(output.ContentType)},
 	}
 	info.IsImmutable = decodeStamp(info).isImmutable

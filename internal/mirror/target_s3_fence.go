@@ -51,7 +51,7 @@ func (t *s3Target) runWithIntent(
 	if err != nil {
 		return err
 	}
-	closeReader := sync.OnceValue(reader.Close)
+	closeReader := sync.OnceFunc(func() { _ = reader.Close() })
 	defer closeReader()
 	content, err := manifest.bufferContent(reader)
 	if err != nil {
@@ -59,7 +59,7 @@ func (t *s3Target) runWithIntent(
 	}
 	return t.runWithUpload(ctx, manifest, func() (err error) {
 		manifest.parts, err = t.uploadParts(ctx, manifest, content)
-		_ = closeReader()
+		closeReader()
 		if err != nil {
 			return objectio.WrapError("put", t.bucket, manifest.key, err)
 		}

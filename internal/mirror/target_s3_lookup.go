@@ -108,7 +108,8 @@ func (l *s3Lookup) lookUpAll(ctx context.Context) ([]targetObject, error) {
 		if err == nil {
 			l.objects[index], err = l.lookUpObject(ctx, l.keys[index])
 		}
-		if errors.Is(err, objectio.ErrInvalidArgument) || (errors.Is(err, objectio.ErrUnavailable) && !isStoreFailure(err)) {
+		isServerError := errors.Is(err, objectio.ErrUnavailable) && !isStoreFailure(err)
+		if isServerError || errors.Is(err, objectio.ErrInvalidArgument) {
 			l.objects[index].err = err
 			return nil
 		}

@@ -46,7 +46,7 @@ func proxyRequests(peer, store net.Conn, intercept interceptor) {
 		if response.StatusCode != 0 {
 			_, err = io.Copy(io.Discard, request.Body)
 		} else if err = request.Write(store); err == nil {
-			response, err = http.ReadResponse(responses, request)
+			response, err = http.ReadResponse(responses, request) //nolint:bodyclose // Write closes it.
 		}
 		if (err != nil) || (response.Write(peer) != nil) || response.Close {
 			return
@@ -75,7 +75,8 @@ func TestChangedCopyInS3StoreLosesItsStamp(t *testing.T) {
 		options := client.UploadOptions{UserMetadata: target.statKey("42/large").UserMetadata}
 		target.putInParts("42/large", options, files["large"][:8<<20], strings.Repeat("x", 1<<20))
 		requireConflicts(source, target, mirror.Options{}, "42/large", "42/small")
-		require.EqualValues(t, 2, requireCatchUp(source, target, mirror.Options{ReplacesConflicts: true}).CopiedObjectCount)
+		status := requireCatchUp(source, target, mirror.Options{ReplacesConflicts: true})
+		require.EqualValues(t, 2, status.CopiedObjectCount)
 		target.requireRun("42", directory)
 
 		// Under some kinds of encryption, the ETag is no MD5.
@@ -222,7 +223,7 @@ func requireOutage(source, target *site) {
 }
 
 func TestStalledS3StoreIsAnOutage(t *testing.T) {
-	runWithSites(t, func(t *testing.T, source, target *site) {
+	runWithSites(t, func(_ *testing.T, source, target *site) {
 		target.s3Timeout = 250 * time.Millisecond
 		source.putText("key", generateContent(100_000))
 		released := make(chan struct{})

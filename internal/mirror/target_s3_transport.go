@@ -74,10 +74,13 @@ type unsendableError struct{ error }
 func (unsendableError) RetryableError() bool { return false }
 
 func checkHeaders(header http.Header) error {
-	isInvalidInName := func(r rune) bool { return (r <= ' ') || (r > '~') || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, r) }
+	isInvalidInName := func(r rune) bool {
+		return (r <= ' ') || (r > '~') || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, r)
+	}
 	isInvalidInValue := func(r rune) bool { return ((r < ' ') && (r != '\t')) || (r == 0x7f) }
 	for name, values := range header {
-		if strings.ContainsFunc(name, isInvalidInName) || strings.ContainsFunc(strings.Join(values, ""), isInvalidInValue) {
+		if strings.ContainsFunc(name, isInvalidInName) ||
+			strings.ContainsFunc(strings.Join(values, ""), isInvalidInValue) {
 			return unsendableError{fmt.Errorf("HTTP cannot carry the name or the value of the header %.80q", name)}
 		}
 	}

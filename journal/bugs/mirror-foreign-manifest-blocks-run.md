@@ -1,0 +1,9 @@
+# Another program's `manifest.json` blocked a run
+
+Found by a tester (a model). It had `"format_version": 4`, and every command exited with 1.
+
+**Cause.** The mirror decoded each key of that name, and took an unknown version for a later release's.
+
+**Fix.** It uses `GetManifestOrigin` and `MatchFile`. An ordinary file is not decoded, and an unknown format is an error only in a published manifest, also for the sweep.
+
+**Test.** `TestRunWithAnotherProgramsManifestIsCopiedAndDeleted`. [The design](../mirror.md) has the safety argument and the cost.
