@@ -137,6 +137,9 @@ func TestWriteAfterRecoveryReplacesNoLostVersion(t *testing.T) {
 }
 
 func TestFailbackRestoresContentThatWasReclaimedBeforeRecovery(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates a read lease and the timeout of a read")
+	}
 	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
 		content := generateContent(1 << 20)
 		siteA.putText("intact", content)

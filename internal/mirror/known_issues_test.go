@@ -77,3 +77,43 @@ func TestKnownIssuePausedSweepLeavesUploadOfOlderVersion(t *testing.T) {
 		testutil.RequireKnownIssue(t, content == "b", "the key has a version that the source has deleted")
 	})
 }
+
+func TestKnownIssueChangedS3CopyOfEarlierReleaseCountsAsMirrored(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("key", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		metadata := map[string]string{"cpstore-mirror": target.statKey("key").UserMetadata["cpstore-mirror"]}
+		target.putWithOptions("key", "x", client.PutOptions{UserMetadata: metadata})
+		_, err := catchUp(source, target, mirror.Options{})
+		testutil.RequireKnownIssue(t, err == nil, "the mirror has caught up, and the copy has other content")
+	})
+}
+
+func TestKnownIssueMirrorReplacesVersionThatS3StoreHasRestored(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("key", "right")
+		requireCatchUp(source, target, mirror.Options{})
+		target.retainVersions()
+		rightID := target.statKey("key").VersionID
+		source.putText("key", "wrong")
+		requireCatchUp(source, target, mirror.Options{})
+		target.undeleteVersion("key", rightID)
+		_, _ = catchUp(source, target, mirror.Options{})
+		testutil.RequireKnownIssue(t, target.requireAnyText("key") == "wrong", "the undelete is undone")
+	})
+}
+
+func TestKnownIssueWriteAfterTwoRecoveriesReplacesLostVersion(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		restore := source.recoverFromBackup()
+		source.putText("key", "lost")
+		requireCatchUp(source, target, mirror.Options{})
+		restore()
+		source.recoverFromBackup()()
+		source.putText("key", "later")
+		_, _ = catchUp(source, target, mirror.Options{})
+		testutil.RequireKnownIssue(t, target.requireAnyText("key") == "later", "the only copy is replaced")
+	})
+}

@@ -69,7 +69,8 @@ func (s *modelledSite) readSnapshot() snapshot {
 	objects := snapshot{}
 	for _, key := range s.listKeys() {
 		info := s.statKey(key)
-		objects[key] = modelObject{info.Version, s.requireAnyText(key), describeAttributes(info.UserMetadata, info.Tags)}
+		attributes := describeAttributes(info.UserMetadata, info.Tags)
+		objects[key] = modelObject{info.Version, s.requireAnyText(key), attributes}
 		if info.Version != s.model.current[key].version {
 			s.newVersions = append(s.newVersions, versionKey{key, info.Version})
 		}
@@ -80,7 +81,8 @@ func (s *modelledSite) readSnapshot() snapshot {
 // changeSite runs one operation of a client. A refusal, as of an immutable key, is part of the history.
 func (p *property) changeSite(s *modelledSite) {
 	ctx, startTime := p.t.Context(), time.Now()
-	key, prefix, value := p.drawElement(propertyKeys), p.drawElement(propertyPrefixes), p.drawElement([]string{"1", "2"})
+	key, prefix := p.drawElement(propertyKeys), p.drawElement(propertyPrefixes)
+	value := p.drawElement([]string{"1", "2"})
 	var name string
 	var err error
 	switch p.random.IntN(12) {

@@ -519,6 +519,30 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A delayed overwrite broke a run in an S3 store](mirror-late-overwrite-breaks-run.md)
 - [A late batch erased the conflict or failure of a key](mirror-late-batch-erases-failure.md)
 - [The manual's failover left a permanent conflict](mirror-failover-leaves-conflict.md)
+- [An enclosing run destroyed the only copy of a nested run](mirror-enclosing-run-destroys-nested-run.md)
+- [A sweep emptied a write-once target](mirror-sweep-empties-write-once-target.md)
+- [An overwrite broke a copied run in a cluster](mirror-overwrite-breaks-copied-run.md)
+- [A sweep unpublished runs after a partial recovery](mirror-sweep-unpublishes-run-after-recovery.md)
+- [A paused sweep deleted a run that was published again](mirror-late-delete-of-republished-run.md)
+- [A mirror with a narrow grant broke an enclosing run](mirror-narrow-grant-breaks-enclosing-run.md)
+- [A sweep deleted a run 0.6 s after its removal](mirror-deletes-before-delay.md)
+- [A failback discarded metadata of the second site](mirror-failback-discards-metadata.md)
+- [An undeleted version kept its stamp](mirror-undelete-keeps-stamp.md)
+- [A removed nested run appeared without its files](mirror-removed-nested-run-appears.md)
+- [A failback kept versions that a recovery had left unreadable](mirror-failback-keeps-unreadable-version.md)
+- [A create grant hid changed tags and metadata](mirror-create-grant-hides-changes.md)
+- [A changed copy in an S3 store counted as mirrored](mirror-accepts-changed-s3-copy.md)
+- [A failback restored deleted objects](mirror-failback-restores-deleted-object.md)
+- [A restart reset the lag](mirror-restart-resets-lag.md)
+- [The lag omitted an unread backlog](mirror-lag-omits-backlog.md)
+- [A mirror to an S3 store dropped `Expires`](mirror-drops-expires-header.md)
+- [Another program's `manifest.json` blocked a run](mirror-foreign-manifest-blocks-run.md)
+- [A nested run that was published twice blocked its enclosing run](mirror-republished-nested-run-blocks-run.md)
+- [A manifest that lists itself hung the mirror](mirror-self-listing-manifest-hangs.md)
+- [A run with over 100,000 changed files was never replaced](mirror-large-run-is-never-replaced.md)
+- [One key blocked its batch to an S3 store](mirror-key-blocks-s3-batch.md)
+- [A stalled S3 store hung the command](mirror-stalled-s3-store-hangs.md)
+- [A throttled S3 store was never compared](mirror-throttled-s3-store.md)
 
 ## Mixed releases
 
