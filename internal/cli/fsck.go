@@ -24,8 +24,9 @@ func (a *application) newFsckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check that every object has its fragments, and count orphans",
-		Long:  "Check every object against the storage servers. The exit code is 1 if an object is unreadable.",
-		Args:  cobra.NoArgs,
+		Long: "Check every object against the storage servers. The exit code is 1 if an object is unreadable,\n" +
+			"and otherwise 6 if a disk in service has not answered.",
+		Args: cobra.NoArgs,
 		RunE: a.runWithRouter(func(ctx context.Context, router *routing.Router, _ []string) error {
 			bar := a.newCountProgressBar("shards and disks")
 			options.Progress = func(doneCount, totalCount int) { bar.set(int64(doneCount), int64(totalCount)) }
@@ -55,6 +56,9 @@ func (a *application) newFsckCommand() *cobra.Command {
 			for _, disk := range result.UnreachableDisks {
 				fmt.Fprintf(&details, "unreachable: disk %d of %s (%s)\n", disk.ID, quoteText(disk.Node), disk.State)
 			}
+			if result.UncheckedStripeCount > 0 {
+				fmt.Fprintf(&details, "not checked: %d stripes\n", result.UncheckedStripeCount)
+			}
 			if result.IndexMismatchCount > 0 {
 				fmt.Fprintf(&details, "inconsistent: %d entries of the index by disk\n", result.IndexMismatchCount)
 			}
@@ -66,6 +70,11 @@ func (a *application) newFsckCommand() *cobra.Command {
 				result.OrphanFragmentCount)
 			if err == nil && result.UnreadableObjectCount > 0 {
 				err = fmt.Errorf("%d objects are unreadable", result.UnreadableObjectCount)
+			}
+			if (err == nil) && (result.UncheckedStripeCount > 0) {
+				err = protocol.Errorf(protocol.Code_UNAVAILABLE,
+					"%d stripes were not checked, because disks in service did not answer their shard's leader",
+					result.UncheckedStripeCount)
 			}
 			return errors.Join(err, manifestError)
 		}),

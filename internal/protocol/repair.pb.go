@@ -27,9 +27,11 @@ type CheckShardRequest struct {
 	ShardId ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Cursor  []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Also read and verify each fragment's data.
-	VerifyData    bool `protobuf:"varint,3,opt,name=verify_data,json=verifyData,proto3" json:"verify_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VerifyData bool `protobuf:"varint,3,opt,name=verify_data,json=verifyData,proto3" json:"verify_data,omitempty"`
+	// Unless this is set, a page with an unchecked stripe fails with UNAVAILABLE.
+	AcceptsUnchecked bool `protobuf:"varint,4,opt,name=accepts_unchecked,json=acceptsUnchecked,proto3" json:"accepts_unchecked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckShardRequest) Reset() {
@@ -83,6 +85,13 @@ func (x *CheckShardRequest) GetVerifyData() bool {
 	return false
 }
 
+func (x *CheckShardRequest) GetAcceptsUnchecked() bool {
+	if x != nil {
+		return x.AcceptsUnchecked
+	}
+	return false
+}
+
 type CheckShardResponse struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	ObjectCount           uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
@@ -98,8 +107,11 @@ type CheckShardResponse struct {
 	IndexMismatchCount uint64 `protobuf:"varint,40,opt,name=index_mismatch_count,json=indexMismatchCount,proto3" json:"index_mismatch_count,omitempty"`
 	// unreadable_object_count includes these versions, and object_count does not.
 	RetainedObjectCount uint64 `protobuf:"varint,25,opt,name=retained_object_count,json=retainedObjectCount,proto3" json:"retained_object_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Stripes with a fragment on a disk that has not answered, although the map has it as reachable.
+	// The other counts assume that such a fragment is intact.
+	UncheckedStripeCount uint64 `protobuf:"varint,6,opt,name=unchecked_stripe_count,json=uncheckedStripeCount,proto3" json:"unchecked_stripe_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CheckShardResponse) Reset() {
@@ -184,6 +196,13 @@ func (x *CheckShardResponse) GetIndexMismatchCount() uint64 {
 func (x *CheckShardResponse) GetRetainedObjectCount() uint64 {
 	if x != nil {
 		return x.RetainedObjectCount
+	}
+	return 0
+}
+
+func (x *CheckShardResponse) GetUncheckedStripeCount() uint64 {
+	if x != nil {
+		return x.UncheckedStripeCount
 	}
 	return 0
 }
@@ -441,12 +460,13 @@ var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\acpstore\x1a\fcoding.proto\"g\n" +
+	"\frepair.proto\x12\acpstore\x1a\fcoding.proto\"\x94\x01\n" +
 	"\x11CheckShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vverify_data\x18\x03 \x01(\bR\n" +
-	"verifyData\"\x9d\x03\n" +
+	"verifyData\x12+\n" +
+	"\x11accepts_unchecked\x18\x04 \x01(\bR\x10acceptsUnchecked\"\xd3\x03\n" +
 	"\x12CheckShardResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x122\n" +
 	"\x15degraded_stripe_count\x18\x02 \x01(\x04R\x13degradedStripeCount\x126\n" +
@@ -455,7 +475,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x13unreadable_versions\x18< \x03(\v2\x1a.cpstore.UnreadableVersionR\x12unreadableVersions\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x120\n" +
 	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\x122\n" +
-	"\x15retained_object_count\x18\x19 \x01(\x04R\x13retainedObjectCount\"\x87\x01\n" +
+	"\x15retained_object_count\x18\x19 \x01(\x04R\x13retainedObjectCount\x124\n" +
+	"\x16unchecked_stripe_count\x18\x06 \x01(\x04R\x14uncheckedStripeCount\"\x87\x01\n" +
 	"\x11UnreadableVersion\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +

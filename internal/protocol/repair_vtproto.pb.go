@@ -27,6 +27,7 @@ func (m *CheckShardRequest) CloneVT() *CheckShardRequest {
 	r := new(CheckShardRequest)
 	r.ShardId = m.ShardId
 	r.VerifyData = m.VerifyData
+	r.AcceptsUnchecked = m.AcceptsUnchecked
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -53,6 +54,7 @@ func (m *CheckShardResponse) CloneVT() *CheckShardResponse {
 	r.UnreadableObjectCount = m.UnreadableObjectCount
 	r.IndexMismatchCount = m.IndexMismatchCount
 	r.RetainedObjectCount = m.RetainedObjectCount
+	r.UncheckedStripeCount = m.UncheckedStripeCount
 	if rhs := m.UnreadableObjects; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -162,6 +164,9 @@ func (this *CheckShardRequest) EqualVT(that *CheckShardRequest) bool {
 	if this.VerifyData != that.VerifyData {
 		return false
 	}
+	if this.AcceptsUnchecked != that.AcceptsUnchecked {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -197,6 +202,9 @@ func (this *CheckShardResponse) EqualVT(that *CheckShardResponse) bool {
 		}
 	}
 	if string(this.Cursor) != string(that.Cursor) {
+		return false
+	}
+	if this.UncheckedStripeCount != that.UncheckedStripeCount {
 		return false
 	}
 	if this.RetainedObjectCount != that.RetainedObjectCount {
@@ -375,6 +383,16 @@ func (m *CheckShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsUnchecked {
+		i--
+		if m.AcceptsUnchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.VerifyData {
 		i--
 		if m.VerifyData {
@@ -457,6 +475,11 @@ func (m *CheckShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.UncheckedStripeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedStripeCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
@@ -740,6 +763,9 @@ func (m *CheckShardRequest) SizeVT() (n int) {
 	if m.VerifyData {
 		n += 2
 	}
+	if m.AcceptsUnchecked {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -768,6 +794,9 @@ func (m *CheckShardResponse) SizeVT() (n int) {
 	l = len(m.Cursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UncheckedStripeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncheckedStripeCount))
 	}
 	if m.RetainedObjectCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedObjectCount))
@@ -983,6 +1012,26 @@ func (m *CheckShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VerifyData = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1157,6 +1206,25 @@ func (m *CheckShardResponse) UnmarshalVT(dAtA []byte) error {
 				m.Cursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedStripeCount", wireType)
+			}
+			m.UncheckedStripeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncheckedStripeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetainedObjectCount", wireType)

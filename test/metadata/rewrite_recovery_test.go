@@ -264,3 +264,18 @@ func TestFilesThatAnAdoptionLostCountAsUnreadable(t *testing.T) {
 		require.NoError(t, f.confirmRecovery(false))
 	})
 }
+
+func TestCheckInspectsAPackOnceToNameUnreadableObjects(t *testing.T) {
+	runSimulation(t, configureOnePack, func(t *testing.T, f *fixture) {
+		f.publishPack()
+		f.putObject("damaged", stripedSize)
+		stripe := f.LookUpSpans(f.router, bucketName, "damaged")[0].Stripe
+		for fragmentIndex := range stripe.DiskIds {
+			f.FlipFragmentBit(f.router, stripe, fragmentIndex)
+		}
+		const metricName = "cpstore_metadata_repair_checked_fragments_total"
+		initialCount := f.sumMetric(metricName)
+		require.Equal(t, []string{bucketName + "/damaged"}, f.runClusterCheck().UnreadableObjects)
+		require.Less(t, f.sumMetric(metricName)-initialCount, 6*packedFileCount)
+	})
+}

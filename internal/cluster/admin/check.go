@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,8 @@ const (
 	verifiedPageTimeout = 15 * time.Minute
 	diskTryCount        = 3
 	diskRetryInterval   = 500 * time.Millisecond
+	// A page with unchecked stripes is repeated for uncheckedRetryPeriod, within which the map records a failure.
+	uncheckedRetryPeriod = 10 * time.Second
 )
 
 // CheckOptions configure CheckCluster.
@@ -47,6 +50,9 @@ type CheckResult struct {
 	RetainedObjectCount   uint64 `json:"retained_object_count"`
 	DegradedStripeCount   uint64 `json:"degraded_stripe_count"`
 	UnreadableObjectCount uint64 `json:"unreadable_object_count"`
+	// UncheckedStripeCount counts the inspections of a stripe that a disk in service did not answer in time.
+	// The other counts assume that those fragments are intact.
+	UncheckedStripeCount uint64 `json:"unchecked_stripe_count"`
 	// UnreadableObjects holds BUCKET/KEY of up to 100 of them.
 	UnreadableObjects []string `json:"unreadable_objects"`
 	// IndexMismatchCount counts the entries in which the shards' indexes by disk differ from their stripes.
@@ -67,8 +73,9 @@ type UnreachableDisk struct {
 }
 
 type checker struct {
-	router  *routing.Router
-	options CheckOptions
+	router           *routing.Router
+	options          CheckOptions
+	hasUncheckedPage atomic.Bool
 	// mutex guards the fields below.
 	mutex                 sync.Mutex
 	result                CheckResult
@@ -110,19 +117,41 @@ func CheckCluster(ctx context.Context, router *routing.Router, options CheckOpti
 	return &c.result, nil
 }
 
-func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) error {
+// checkPage repeats a page with unchecked stripes, unless that has already been in vain for another page.
+func (c *checker) checkPage(
+	ctx context.Context, shardID protocol.ShardID, cursor []byte,
+) (*protocol.CheckShardResponse, error) {
 	timeout := pageTimeout
 	if c.options.VerifyData {
 		timeout = verifiedPageTimeout
 	}
-	for cursor, isLast := []byte(nil), false; !isLast; {
-		request := &protocol.CheckShardRequest{ShardId: shardID, Cursor: cursor, VerifyData: c.options.VerifyData}
+	request := &protocol.CheckShardRequest{
+		ShardId: shardID, Cursor: cursor, VerifyData: c.options.VerifyData, AcceptsUnchecked: true,
+	}
+	var lastTryTime time.Time
+	for {
+		isLastTry := c.hasUncheckedPage.Load() || (!lastTryTime.IsZero() && time.Now().After(lastTryTime))
 		page := new(protocol.CheckShardResponse)
 		pageCtx, cancel := context.WithTimeout(ctx, timeout)
 		err := c.router.CallGroup(pageCtx, shardID, rpc.Request{
 			Method: protocol.Method_CHECK_SHARD, Message: request, Response: page,
 		})
 		cancel()
+		if (err != nil) || (page.UncheckedStripeCount == 0) {
+			return page, err
+		}
+		if isLastTry {
+			c.hasUncheckedPage.Store(true)
+			return page, nil
+		}
+		lastTryTime = cmp.Or(lastTryTime, time.Now().Add(uncheckedRetryPeriod))
+		_ = async.Sleep(ctx, uncheckedRetryPeriod/5) // The next call fails once ctx has ended.
+	}
+}
+
+func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) error {
+	for cursor, isLast := []byte(nil), false; !isLast; {
+		page, err := c.checkPage(ctx, shardID, cursor)
 		if err != nil {
 			return fmt.Errorf("check shard %d: %w", shardID, err)
 		}
@@ -132,6 +161,7 @@ func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) erro
 			result.ObjectCount += page.ObjectCount
 			result.RetainedObjectCount += page.RetainedObjectCount
 			result.DegradedStripeCount += page.DegradedStripeCount
+			result.UncheckedStripeCount += page.UncheckedStripeCount
 			result.IndexMismatchCount += page.IndexMismatchCount
 			result.UnreadableObjectCount += page.UnreadableObjectCount
 			listedCount := min(len(page.UnreadableObjects), maxListedObjects-len(result.UnreadableObjects))

@@ -14,7 +14,7 @@ import (
 const (
 	// A page's size counts objects and stripes.
 	checkPageSize         = 4096
-	verifiedCheckPageSize = 512
+	verifiedCheckPageSize = 128
 	maxListedObjects      = 100
 )
 
@@ -41,7 +41,8 @@ func (s *Service) handleCheckShard(
 	})
 }
 
-// checkPage checks one page. A fragment whose disk does not answer counts as missing.
+// checkPage checks one page. A fragment whose disk does not answer counts as missing if the map has that disk as
+// unreachable, and otherwise as unchecked.
 func (r replica) checkPage(
 	ctx context.Context, request *protocol.CheckShardRequest,
 ) (*protocol.CheckShardResponse, error) {
@@ -53,9 +54,6 @@ func (r replica) checkPage(
 		replica: r, scope: checkScope{verifyData: request.VerifyData}, size: checkPageSize,
 		response: &protocol.CheckShardResponse{},
 	}
-	if request.VerifyData {
-		page.size = verifiedCheckPageSize
-	}
 	if len(request.Cursor) > 0 {
 		page.flags = request.Cursor[0]
 		page.position = request.Cursor[1:]
@@ -63,10 +61,16 @@ func (r replica) checkPage(
 	check := page.checkStripes
 	if page.flags&flagScansObjects != 0 {
 		check = page.checkObjects
+	} else if request.VerifyData {
+		page.size = verifiedCheckPageSize
 	}
 	err = cmp.Or(check(ctx), r.confirmLeadership(ctx))
 	if err != nil {
 		return nil, err
+	}
+	if (page.response.UncheckedStripeCount > 0) && !request.AcceptsUnchecked {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"reachable disks have not answered for %d stripes", page.response.UncheckedStripeCount)
 	}
 	return page.response, nil
 }
@@ -86,6 +90,22 @@ func isUnreadable(inspected inspection) bool {
 	return inspected.countSpareFragments(inspected.damaged|inspected.unanswered) < 0
 }
 
+// inspectPageStripes counts the unchecked stripes, and omits their unchecked fragments from inspection.unanswered.
+func (p *checkedPage) inspectPageStripes(
+	ctx context.Context, stripes []*protocol.Stripe, scope checkScope,
+) ([]inspection, error) {
+	inspections, err := p.inspectStripes(ctx, stripes, scope)
+	topology := p.topology.Load()
+	for index, inspected := range inspections {
+		unchecked := inspected.unanswered &^ topology.evaluateStripe(inspected).unavailable
+		if unchecked != 0 {
+			p.response.UncheckedStripeCount++
+			inspections[index].unanswered &^= unchecked
+		}
+	}
+	return inspections, err
+}
+
 func (p *checkedPage) checkStripes(ctx context.Context) error {
 	records, position, err := p.machine.ScanStripes(p.options.Host.DB(), p.position, p.size)
 	if err != nil {
@@ -96,7 +116,7 @@ func (p *checkedPage) checkStripes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	inspections, err := p.inspectStripes(ctx, listStripes(records), p.scope)
+	inspections, err := p.inspectPageStripes(ctx, listStripes(records), p.scope)
 	for _, inspected := range inspections {
 		if inspected.damaged|inspected.unanswered != 0 {
 			p.response.DegradedStripeCount++
@@ -151,19 +171,46 @@ func (p *checkedPage) checkObjects(ctx context.Context) error {
 	objects = slices.DeleteFunc(objects, func(object shard.ObjectRecord) bool {
 		return !object.HasLostSpan && (p.flags&flagHasUnreadableStripe == 0)
 	})
-	var stripes []*protocol.Stripe
-	for _, object := range objects {
-		stripes = append(stripes, object.Stripes...)
-	}
-	inspections, err := p.inspectStripes(ctx, stripes, p.scope)
+	unreadableIDs, err := p.findUnreadableStripes(ctx, objects)
 	if err != nil {
 		return err
 	}
+	isStripeUnreadable := func(stripe *protocol.Stripe) bool { return unreadableIDs[string(stripe.AttemptId)] }
 	for _, object := range objects {
-		if object.HasLostSpan || slices.ContainsFunc(inspections[:len(object.Stripes)], isUnreadable) {
+		if object.HasLostSpan || slices.ContainsFunc(object.Stripes, isStripeUnreadable) {
 			p.addUnreadable(object)
 		}
-		inspections = inspections[len(object.Stripes):]
 	}
 	return nil
+}
+
+// findUnreadableStripes inspects each stripe of objects once, and returns a set of attempt IDs. The disks have recorded
+// the results of checkStripes, so it reads the data again only of a stripe with an offline disk, which records none.
+func (p *checkedPage) findUnreadableStripes(ctx context.Context, objects []shard.ObjectRecord) (map[string]bool, error) {
+	view := p.topology.Load().view
+	mayNotRecord := func(diskID protocol.DiskID) bool {
+		return view.Disk(diskID).GetIsOffline() && !view.NodeByDisk(diskID).GetIsDown()
+	}
+	isUnreadableByID := map[string]bool{}
+	stripesByVerification := map[bool][]*protocol.Stripe{}
+	for _, object := range objects {
+		for _, stripe := range object.Stripes {
+			_, isListed := isUnreadableByID[string(stripe.AttemptId)]
+			if !isListed {
+				isUnreadableByID[string(stripe.AttemptId)] = false
+				verifiesData := p.scope.verifyData && slices.ContainsFunc(stripe.DiskIds, mayNotRecord)
+				stripesByVerification[verifiesData] = append(stripesByVerification[verifiesData], stripe)
+			}
+		}
+	}
+	for verifiesData, stripes := range stripesByVerification {
+		inspections, err := p.inspectPageStripes(ctx, stripes, checkScope{verifyData: verifiesData})
+		if err != nil {
+			return nil, err
+		}
+		for _, inspected := range inspections {
+			isUnreadableByID[string(inspected.stripe.AttemptId)] = isUnreadable(inspected)
+		}
+	}
+	return isUnreadableByID, nil
 }

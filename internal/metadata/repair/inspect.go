@@ -17,8 +17,9 @@ import (
 const (
 	maxConcurrentChecks = 32
 	checkTimeout        = 30 * time.Second
-	// maxVerifiedFragments bounds the data that one request reads within checkTimeout.
-	maxVerifiedFragments = 64
+	// maxVerifiedFragments bounds the data that one request reads. The 32 shards that a check of the cluster visits at
+	// once then ask a disk for at most 768 MiB, which a hard disk reads in a fifth of checkTimeout.
+	maxVerifiedFragments = 4
 	overloadBackoff      = 100 * time.Millisecond
 )
 
