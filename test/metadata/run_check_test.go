@@ -321,6 +321,41 @@ func TestUndeleteRestoresRunThatTheCheckRenamedForARetainedFile(t *testing.T) {
 	})
 }
 
+func TestRunCheckRenamesOnlyRunsThatTheRecoveryMayAffect(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 5
+		options.Settings.ShardCount = 10
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		const runCount = 40
+		directory := f.createDirectoryWithFiles(3)
+		for index := range runCount {
+			f.requirePublish(directory, bucketName, fmt.Sprint(index))
+			f.deleteKey(fmt.Sprint(index, "/0.bam"))
+		}
+		powerOffNodes(f.listReplicaNodes(0)[:2])
+		require.NoError(t, f.recoverGroups(nil))
+
+		view := f.refreshView()
+		isRecovered := func(key string) bool { return view.Group(f.computeShardID(key)).HasUnconfirmedRecovery() }
+		keptCount := 0
+		for index := range runCount {
+			manifestKey := fmt.Sprint(index, "/", client.ManifestName)
+			if isRecovered(manifestKey) || isRecovered(fmt.Sprint(index, "/0.bam")) {
+				f.requireNoManifest(fmt.Sprint(index))
+				continue
+			}
+			_, err := f.store.Stat(t.Context(), bucketName, manifestKey)
+			require.NoError(t, err)
+			keptCount++
+		}
+		require.NotZero(t, keptCount)
+		names, err := runs.New(f.NewObjectClient("client")).ListIncompleteRuns(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, names, "the kept runs must not block the confirmation")
+	})
+}
+
 func TestRunCheckKeepsManifestThatWasCopiedWithoutFiles(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.requirePublish(f.createRunDirectory(), bucketName, "42")

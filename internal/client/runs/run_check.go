@@ -46,8 +46,8 @@ type RecoveredRun struct {
 	IsUnreadable bool `json:"is_unreadable,omitempty"`
 }
 
-// CheckRecoveredRuns renames each current manifest that lacks a file, and needs the node credential.
-// It may call report concurrently.
+// CheckRecoveredRuns renames each current manifest that may lack a file because of a recovery.
+// It needs the node credential, and may call report concurrently.
 // If a manifest or a file that it must compare is unreadable, it checks the other runs and fails with ErrUnreadable.
 func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRun)) error {
 	return c.checkRuns(protocol.WithRunCheck(ctx), compareMultipartContent, c.renameManifest, report)
@@ -233,15 +233,31 @@ func isContentUnreadable(err error) bool {
 	return errors.Is(err, objectio.ErrUnreadable) || errors.Is(err, objectio.ErrChecksumMismatch)
 }
 
-// checkRunFiles returns the files that run is known to lack. A retained version does not count, since a recovery may
-// have lost the delete of the manifest that preceded the file's.
+// mayRecoveryAffect reports whether a recovery may have lost a write of file, or a delete of the manifest that lists
+// it. Otherwise only a user can have made them differ. A nested manifest may also have been renamed by the check.
+func (c *Client) mayRecoveryAffect(manifest objectio.ObjectInfo, file *ManifestFile) bool {
+	view := c.objects.GetRouter().View()
+	bucketID := view.BucketByName(manifest.Bucket).GetId()
+	isRecovered := func(key string) bool {
+		return view.Group(protocol.ComputeShardID(bucketID, key, view.Settings().ShardCount)).HasUnconfirmedRecovery()
+	}
+	fileKey := getManifestDirectory(manifest.Key) + file.Path
+	return isRecovered(manifest.Key) || isRecovered(fileKey) || runfence.IsManifestKey(fileKey)
+}
+
+// checkRunFiles returns the files that run is known to lack, or none unless a recovery may be the cause for one of
+// them. A retained version does not count, since a recovery may have lost the delete of the manifest that preceded it.
 // With compareMultipartContent, it reads the unverified files until one differs or is unreadable.
 func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartCheck) ([]*ManifestFile, error) {
 	missingFiles, unverifiedFiles, err := c.listMissingFiles(ctx, run)
-	if (err != nil) || (len(missingFiles) > 0) || (mode == compareMultipartSize) {
+	mayBeAffected := func(file *ManifestFile) bool { return c.mayRecoveryAffect(run.ManifestInfo, file) }
+	if (err != nil) || slices.ContainsFunc(missingFiles, mayBeAffected) {
 		return missingFiles, err
 	}
 	for _, file := range unverifiedFiles {
+		if (mode == compareMultipartSize) || !mayBeAffected(&file.ManifestFile) {
+			continue
+		}
 		key := file.stored.Key
 		verifier := newContentVerifier(file.ManifestFile, objectio.DigestSelection{})
 		err := c.readRunFile(ctx, run.ManifestInfo.Bucket, key, verifier, io.Discard)

@@ -1,0 +1,11 @@
+# `recover` unpublished runs of shards that it had not recovered
+
+- **Found by** a tester (a model).
+- **Symptom.** A user had deleted one file of each run. After a recovery of other shards, their manifests were renamed.
+- **Cause.** The check renamed a manifest for any absent file.
+- **Fix.** A file counts only if its key or the manifest's is in a recovered shard, or if it is a manifest, which the check itself may have renamed. The confirmation applies the same rule.
+- **Safety argument.** A recovery can separate a manifest from a file in two ways: it loses the file's write, or the manifest's delete. Each needs one of the two shards.
+  Otherwise both keys have the state that they would have had without it. Unlike [the earlier exceptions](run-check-keeps-manifest-above-other-run.md), this reads no history and no clock.
+- **Limit.** If either shard was recovered, a file that a user has deleted still renames the manifest. Those rows equal the ones that a lost write leaves.
+- **Cost.** None. Multipart files of other shards are no longer read.
+- **Test.** `TestRunCheckRenamesOnlyRunsThatTheRecoveryMayAffect`.
