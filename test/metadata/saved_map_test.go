@@ -12,6 +12,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 func (f *fixture) updateLifecycleRules(rules ...client.LifecycleRule) error {
@@ -31,6 +33,23 @@ func TestRemovedLifecycleRuleSurvivesPowerLossAndRestore(t *testing.T) {
 		bucket, err := f.NewClient("other").GetBucket(t.Context(), bucketName)
 		require.NoError(t, err)
 		require.Empty(t, bucket.LifecycleRules)
+	})
+}
+
+func TestObjectLayoutSurvivesPowerLossAndRestore(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ObjectLayout = protocol.ObjectLayout1 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		source := f.copyMetadata()
+		// A node pauses after each save of its map.
+		f.changeSettings(func(settings *protocol.Settings) { settings.RepairBytesPerSecond++ })
+		time.Sleep(500 * time.Millisecond)
+		f.changeSettings(func(settings *protocol.Settings) { settings.ObjectLayout = protocol.ObjectLayout2 })
+		storageNodes := f.ListNodes(config.RoleStorage)
+		powerOffNodes(storageNodes)
+		powerOffNodes(f.listMetadataNodes())
+		f.startNodes(storageNodes...)
+		f.restoreMetadata(source)
+		require.Equal(t, protocol.ObjectLayout2, f.refreshView().Settings().ObjectLayout)
 	})
 }
 

@@ -89,9 +89,10 @@ func handleChange[Request any, Pointer interface {
 				audited:  s.newAuditedChange(call, method, Pointer(request)),
 				deadline: getProposalDeadline(request),
 			})
-			// A recovery must not restore a lifecycle rule that was removed, and a returning store must find a
-			// confirmation even if only this server has applied it.
-			needsSave := (method == protocol.Method_UPDATE_BUCKET) || (method == protocol.Method_CONFIRM_RECOVERY)
+			// A recovery must restore neither a lifecycle rule that was removed nor an unencrypted object layout.
+			// A returning store must find a confirmation even if only this server has applied it.
+			needsSave := (method == protocol.Method_UPDATE_BUCKET) || (method == protocol.Method_UPDATE_SETTINGS) ||
+				(method == protocol.Method_CONFIRM_RECOVERY)
 			if (err == nil) && needsSave {
 				err = s.saveMapOnWitnesses(ctx, epoch)
 			}
