@@ -28,3 +28,14 @@ Tests: `TestRemainderOfEmptyClusterServesNoMap`, `TestNewClientGetsNoAnswerFromE
 **A client that waited kept the empty cluster's genesis.** It did not use that map, but had installed it, so the restored cluster refused it: `publish --until` retried with "formed twice" for ever.
 A client's router now installs no first map that is not in use. Its genesis still changes once, from 0, so [that argument](gateway-uses-empty-cluster.md#safety-argument) holds.
 The first version of this fix refreshed without a pause, since the refusal follows a successful call. Test: `TestPublishThatStartsOnAnEmptyClusterContinuesAfterTheRecovery`.
+
+## One empty storage server made the empty cluster usable
+
+Found by a tester (a model). Machines with both roles were reinstalled, so an empty storage server joined. Clients got "bucket not found" for saved data, a job created the bucket again,
+a condition won twice, and `recover` then refused to dissolve that cluster.
+
+**Fix.** A cluster without a bucket is in use only once k + m storage servers have joined. A new cluster can store no stripe before that, and `init` requires as many.
+**Cost.** Its first `bucket create` waits for them. Tests: `TestEmptyClusterWithReinstalledStorageServersDeniesNoBucket`, and `TestClientWaitsUntilAStripeFits`, which replaces `TestClientWaitsForTheFirstStorageServer`.
+
+**Still open:** k + m empty storage servers. Two designs were reasoned, and not built. The refused connections of the original servers are evidence, but may come after the first client,
+or never after a power failure. A majority of the inventory's storage servers would decide it, but needs a new field in the node files of every existing cluster, which v0.5.0 cannot read.

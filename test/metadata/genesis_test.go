@@ -176,18 +176,43 @@ func TestNewClientGetsNoAnswerFromEmptyCluster(t *testing.T) {
 	})
 }
 
-func TestClientWaitsForTheFirstStorageServer(t *testing.T) {
+// emptyStorageServers restarts the storage servers with the indexes in [startIndex, endIndex) with empty disks.
+func (f *fixture) emptyStorageServers(startIndex, endIndex int) {
+	servers := f.ListNodes(config.RoleStorage)[startIndex:endIndex]
+	removeDisks(servers)
+	f.startNodes(servers...)
+	time.Sleep(10 * time.Second)
+}
+
+func TestClientWaitsUntilAStripeFits(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.formEmptyCluster()
-		var creation errgroup.Group
-		creation.Go(func() error {
-			return f.NewClient("new-client").CreateBucket(t.Context(), bucketName, client.BucketOptions{})
-		})
-		time.Sleep(5 * time.Second)
-		storage := f.ListNodes(config.RoleStorage)[:1]
-		removeDisks(storage)
-		f.startNodes(storage...)
-		require.NoError(t, creation.Wait())
+		result := make(chan error, 1)
+		go func() {
+			result <- f.NewClient("new-client").CreateBucket(t.Context(), bucketName, client.BucketOptions{})
+		}()
+		f.emptyStorageServers(0, 5)
+		require.Empty(t, result)
+		f.emptyStorageServers(5, 6)
+		require.NoError(t, <-result)
+	})
+}
+
+func TestEmptyClusterWithReinstalledStorageServersDeniesNoBucket(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		source := f.copyMetadata()
+		f.formEmptyCluster()
+		f.emptyStorageServers(0, 2)
+		store := f.NewClient("new-client")
+		_, err := store.Stat(t.Context(), bucketName, "key-0")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorIs(t, store.CreateBucket(t.Context(), bucketName, client.BucketOptions{}), client.ErrUnavailable)
+
+		require.NoError(t, f.recoverGroups(source))
+		_, err = store.Stat(t.Context(), bucketName, "key-0")
+		require.NoError(t, err)
+		f.requireContents()
 	})
 }
 

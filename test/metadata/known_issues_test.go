@@ -4,6 +4,7 @@ package metadata_test
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -129,5 +130,16 @@ func TestKnownIssuePausedClocksKeepGenerationLease(t *testing.T) {
 		require.NoError(t, err)
 		info, err := f.store.Stat(t.Context(), bucketName, "key")
 		testutil.RequireKnownIssue(t, (err == nil) && (info.Version < latest.Version), "a read returns an old version")
+	})
+}
+
+func TestKnownIssueEmptyClusterWithAStripeOfServersDeniesBucket(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 14 }, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		f.formEmptyCluster()
+		f.emptyStorageServers(0, 6)
+		_, err := f.NewClient("new-client").Stat(t.Context(), bucketName, "key-0")
+		require.Error(t, err)
+		testutil.RequireKnownIssue(t, errors.Is(err, client.ErrBucketNotFound), "the saved bucket is not found")
 	})
 }

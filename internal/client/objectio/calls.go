@@ -42,7 +42,9 @@ func (c *Client) newAttemptID(t Target) protocol.AttemptID {
 	return protocol.NewAttemptID(t.bucketID, protocol.HashKey(t.bucketID, t.Key), c.wallClock())
 }
 
-func isInUse(view *clustermap.View) bool { return routing.IsInUse(view.Disks(), view.Buckets()) }
+func isInUse(view *clustermap.View) bool {
+	return routing.IsInUse(view.Settings(), view.Disks(), view.Buckets())
+}
 
 // RefreshView returns a map that reflects every change made before the call. It waits until the cluster is in use.
 func (c *Client) RefreshView(ctx context.Context) (*clustermap.View, error) {

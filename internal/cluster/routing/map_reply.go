@@ -11,14 +11,21 @@ import (
 // it beside the original one, whose storage servers never join it.
 var ErrNoDisks = &protocol.Error{
 	Code: protocol.Code_UNAVAILABLE, IsClusterUnformed: true,
-	Message: "no storage server has joined the cluster; " +
+	Message: "no storage server has joined the cluster, or too few for a stripe; " +
 		"unless it is new, its metadata servers have started without their data",
 }
 
-// IsInUse takes the records of a map. A cluster without disks is in use if it has had a bucket, which a client of
-// v0.4.0 can create there.
-func IsInUse(disks []*protocol.Disk, buckets []*protocol.Bucket) bool {
-	return (len(disks) > 0) || (len(buckets) > 0)
+// IsInUse takes the records of a map. A cluster is in use once it has had a bucket, or disks on enough servers for a
+// stripe. Fewer servers may be the empty ones of reinstalled machines, beside the original cluster.
+func IsInUse(settings *protocol.Settings, disks []*protocol.Disk, buckets []*protocol.Bucket) bool {
+	if len(buckets) > 0 {
+		return true
+	}
+	nodeIDs := map[protocol.NodeID]bool{}
+	for _, disk := range disks {
+		nodeIDs[disk.NodeId] = true
+	}
+	return len(nodeIDs) >= max(int(settings.GetDataFragmentCount()+settings.GetParityFragmentCount()), 1)
 }
 
 // UseCompactMap makes the router fetch the map of clustermap.View.GetCompactDelta, which suffices for objects and
@@ -60,7 +67,8 @@ func (r *Router) installReply(query mapQuery, reply *protocol.ClusterMap) error 
 	if err != nil {
 		return err
 	}
-	if r.isCompact && (r.view.Load() == nil) && (delta.Epoch > 0) && !IsInUse(delta.Disks, delta.Buckets) {
+	isFirstMap := (r.view.Load() == nil) && (delta.Epoch > 0)
+	if r.isCompact && isFirstMap && !IsInUse(delta.Settings, delta.Disks, delta.Buckets) {
 		return ErrNoDisks
 	}
 	r.recordClusterTime(reply, query.sentAt)
