@@ -42,7 +42,7 @@ A recovery from an older copy can name a stripe that a lost rewrite has deleted,
 ### Limits
 
 - After a confirmation, a copy of the history that this recovery omitted may name a stripe that was deleted as an orphan, while the pack is in its first stripe, which has no header.
-  Restoring that copy leaves the pack unreadable. The same holds for fragments that the omitted history had moved. Update the backup after each confirmation.
+  Restoring that copy leaves the pack unreadable. The same holds for fragments that the omitted history had moved. So `recover` [refuses that copy](bugs/recovery-hides-its-predecessor.md).
 - A v0.4.0 storage server accepts a forged header. It would have to stay stored until a recovery that loses both its own commit and a rewrite of the victim's pack. An encrypted span would still fail its tags.
 - Both machines of step 5 run the same code, so only tests find a mistake in it.
 

@@ -33,6 +33,7 @@ type recoverFlags struct {
 	allowsEmptyShards        bool
 	discardsDamagedReplicas  bool
 	acceptsUnverifiedWrites  bool
+	acceptsAbandonedBackup   bool
 	skipsRunCheck            bool
 	areLostServersStopped    bool
 }
@@ -62,6 +63,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		"give up the log entries that only damaged, diverged or quarantined replicas have")
 	command.Flags().BoolVar(&flags.acceptsUnverifiedWrites, "accept-unverified-writes", false,
 		"commit a survivor's last writes even if a later leader may have aborted them")
+	command.Flags().BoolVar(&flags.acceptsAbandonedBackup, "accept-abandoned-backup", false,
+		"restore a backup with changes that a confirmed recovery has omitted, although their fragments are deleted")
 	command.Flags().BoolVar(&flags.areLostServersStopped, "lost-servers-are-stopped", false,
 		"confirm that the lost metadata servers do not run; needed only if one of them ran v0.4.0")
 	command.Flags().BoolVar(&flags.skipsRunCheck, "skip-run-check", false,
@@ -92,7 +95,7 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 		Addresses:         slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses),
 		AllowsEmptyShards: flags.allowsEmptyShards, DiscardsDamagedReplicas: flags.discardsDamagedReplicas,
 		AreLostServersStopped: flags.areLostServersStopped, AcceptsUnverifiedWrites: flags.acceptsUnverifiedWrites,
-		IgnoresBackup: flags.ignoresBackup,
+		IgnoresBackup: flags.ignoresBackup, AcceptsAbandonedBackup: flags.acceptsAbandonedBackup,
 	}
 	if !flags.skipsRunCheck {
 		options.CheckRuns = a.checkRecoveredRuns

@@ -1350,7 +1350,9 @@ type Recovery struct {
 	SourceTerm  uint64 `protobuf:"varint,30,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
 	SourceIndex uint64 `protobuf:"varint,31,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
 	// If the source is a backup: a cluster time before which it has every acknowledged write. Otherwise 0.
-	BackupUnixMs  int64 `protobuf:"varint,32,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	BackupUnixMs int64 `protobuf:"varint,32,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	// The group's earlier recoveries, latest first, with the fields that locate their sources. v0.5.0 records none.
+	Predecessors  []*Recovery `protobuf:"bytes,33,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1467,6 +1469,13 @@ func (x *Recovery) GetBackupUnixMs() int64 {
 		return x.BackupUnixMs
 	}
 	return 0
+}
+
+func (x *Recovery) GetPredecessors() []*Recovery {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
 }
 
 // TermStart is the earliest known committed entry of a Raft term.
@@ -2707,7 +2716,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"is_forming\x18\x04 \x01(\bR\tisForming\x12/\n" +
 	"\x14has_lost_term_starts\x18\x05 \x01(\bR\x11hasLostTermStarts\x12\"\n" +
 	"\fparity_count\x18\xc6\x05 \x01(\rR\vparityCount\x123\n" +
-	"\x15outgoing_parity_count\x18\xc7\x05 \x01(\rR\x13outgoingParityCount\"\xbf\x03\n" +
+	"\x15outgoing_parity_count\x18\xc7\x05 \x01(\rR\x13outgoingParityCount\"\xf6\x03\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2723,7 +2732,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\vsource_term\x18\x1e \x01(\x04R\n" +
 	"sourceTerm\x12!\n" +
 	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndex\x12$\n" +
-	"\x0ebackup_unix_ms\x18  \x01(\x03R\fbackupUnixMsJ\x04\b\x02\x10\x03\"u\n" +
+	"\x0ebackup_unix_ms\x18  \x01(\x03R\fbackupUnixMs\x125\n" +
+	"\fpredecessors\x18! \x03(\v2\x11.cpstore.RecoveryR\fpredecessorsJ\x04\b\x02\x10\x03\"u\n" +
 	"\tTermStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2899,22 +2909,23 @@ var file_cluster_map_proto_depIdxs = []int32{
 	10, // 14: cpstore.Group.recovery:type_name -> cpstore.Recovery
 	9,  // 15: cpstore.Group.witness_group:type_name -> cpstore.WitnessGroup
 	11, // 16: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
-	17, // 17: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	27, // 18: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	15, // 19: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	14, // 20: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
-	28, // 21: cpstore.Bucket.recode_policy:type_name -> cpstore.RecodePolicy
-	16, // 22: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
-	18, // 23: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	20, // 24: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	21, // 25: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	23, // 26: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
-	23, // 27: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 17: cpstore.Recovery.predecessors:type_name -> cpstore.Recovery
+	17, // 18: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	27, // 19: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	15, // 20: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	14, // 21: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
+	28, // 22: cpstore.Bucket.recode_policy:type_name -> cpstore.RecodePolicy
+	16, // 23: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
+	18, // 24: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	20, // 25: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	21, // 26: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	23, // 27: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
+	23, // 28: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }

@@ -1,5 +1,13 @@
 package protocol
 
+import (
+	"cmp"
+	"slices"
+)
+
+// maxRecoveryPredecessors bounds Recovery.predecessors to about 500 bytes.
+const maxRecoveryPredecessors = 16
+
 // indexesPerTerm derives a generation's first Raft term from its first index, so both exceed all earlier ones.
 const indexesPerTerm = 1 << 20
 
@@ -10,6 +18,51 @@ func (g *Group) HasUnconfirmedRecovery() bool {
 
 // GetFirstTerm returns the Raft term of the entry at first_index. r may be nil.
 func (r *Recovery) GetFirstTerm() uint64 { return r.GetFirstIndex() / indexesPerTerm }
+
+// ListPredecessors returns the predecessors of the recovery that follows r, which may be nil.
+// A full list first drops a recovery that nothing descends from, as each interrupted run leaves one. Otherwise it
+// merges the two oldest into one without a source, so that every earlier copy counts as omitted.
+func (r *Recovery) ListPredecessors() []*Recovery {
+	if r == nil {
+		return nil
+	}
+	latest := &Recovery{
+		FirstIndex: r.FirstIndex, IsConfirmed: r.IsConfirmed, SurveyedIndex: r.SurveyedIndex,
+		SourceTerm: r.SourceTerm, SourceIndex: r.SourceIndex,
+	}
+	predecessors := append([]*Recovery{latest}, r.Predecessors...)
+	if len(predecessors) <= maxRecoveryPredecessors {
+		return predecessors
+	}
+	ancestors := slices.Concat(r.ListLineage(false), r.ListLineage(true))
+	for index, predecessor := range slices.Backward(r.Predecessors) {
+		if !slices.Contains(ancestors, predecessor) {
+			return slices.Delete(predecessors, index+1, index+2)
+		}
+	}
+	kept, dropped := predecessors[maxRecoveryPredecessors-1], predecessors[maxRecoveryPredecessors]
+	merged := &Recovery{FirstIndex: kept.FirstIndex, IsConfirmed: kept.IsConfirmed || dropped.IsConfirmed}
+	return append(predecessors[:maxRecoveryPredecessors-1], merged)
+}
+
+// ListLineage returns r, then the recovery that began the generation of its source, and so on. r may be nil.
+// With startsAtConfirmed, it skips the recoveries after the latest confirmed one.
+func (r *Recovery) ListLineage(startsAtConfirmed bool) (lineage []*Recovery) {
+	if r == nil {
+		return nil
+	}
+	for _, recovery := range append([]*Recovery{r}, r.Predecessors...) {
+		isAncestor := recovery.IsConfirmed || !startsAtConfirmed
+		if len(lineage) > 0 {
+			successor := lineage[len(lineage)-1]
+			isAncestor = recovery.FirstIndex <= cmp.Or(successor.SourceIndex, successor.SurveyedIndex)
+		}
+		if isAncestor {
+			lineage = append(lineage, recovery)
+		}
+	}
+	return lineage
+}
 
 // FormatName returns BUCKET/KEY, with the ID of a retained version.
 func (v *UnreadableVersion) FormatName() string {

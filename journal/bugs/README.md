@@ -244,6 +244,10 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [The map of a failed `recover` later replaced the live map](abandoned-recover-reverts-map.md)
 - [An aborted write appeared after a recovery](aborted-write-appears.md)
 - [An adoption dropped a live file whose servers were only stopped](adoption-drops-file-of-stopped-servers.md)
+- [A later recovery hid what an earlier one had omitted](recovery-hides-its-predecessor.md)
+- [A restore disabled encryption](restore-disables-encryption.md)
+- [`recover` unpublished runs of shards that it had not recovered](run-check-renames-unaffected-run.md)
+- [`fsck` named intact objects as unreadable](fsck-names-intact-objects.md)
 - [A recovery waited for work that it had suspended](adoption-needs-free-space.md)
 - [An adoption preferred a stripe of an omitted history, and lost a live file](adoption-prefers-omitted-history.md)
 - [`status --wait` ignored a drain while a recovery was unconfirmed](check-ignores-drain-before-confirmation.md)

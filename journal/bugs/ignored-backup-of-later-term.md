@@ -7,6 +7,6 @@
 - **Fix.** The map records the term and index of the source, and a copy is also compared with them, in the order of an election.
 - **Safety argument.** The source's index is at most the surveyed one, so every copy that was reported or archived still is. The result only refuses a
   repetition or keeps files. A source with lost commits records no term, since the operator has given up the other history.
-- **Limit.** The map describes only a group's latest recovery, so a second one before the next backup hides what the first has omitted.
+- **Limit.** The map described only a group's latest recovery, which [has since been fixed](recovery-hides-its-predecessor.md).
 - **Cost.** Two numbers per recovered group.
 - **Test.** `TestIgnoredBackupOfALaterTermIsReportedAndArchived` fails without the fix.

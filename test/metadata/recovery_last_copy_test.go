@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -150,4 +151,52 @@ func TestRepeatedRecoveryAdvisesNoRestoreOfADamagedBackup(t *testing.T) {
 			})
 		})
 	}
+}
+
+// confirmOlderBackup restores a backup that precedes the one on laterDisk, and confirms that recovery.
+func (f *fixture) confirmOlderBackup(laterDisk *filesystem.Memory) (older, later *backup.Reader) {
+	f.putFullStripes("old-", 8)
+	older, contents := f.copyMetadata(), maps.Clone(f.contents)
+	f.putFullStripes("omitted-", 8)
+	later = f.updateBackup(laterDisk)
+	f.restoreMetadata(older)
+	f.contents = contents
+	f.waitForHealthyStatus()
+	f.waitForConfirmation()
+	return older, later
+}
+
+func TestBackupThatAnEarlierRecoveryOmittedIsArchived(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		backupDisk := filesystem.NewMemory()
+		_, later := f.confirmOlderBackup(backupDisk)
+		f.restoreMetadata(f.copyMetadata())
+		f.waitForHealthyStatus()
+		f.waitForConfirmation()
+		f.updateBackup(backupDisk)
+
+		archive, err := backup.Open(backupDisk, "/backup/lost-commits-1")
+		require.NoError(t, err)
+		require.Equal(t, later.Groups[0], archive.Groups[0])
+	})
+}
+
+func TestRecoveryRefusesBackupThatAConfirmedRecoveryOmitted(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		older, later := f.confirmOlderBackup(filesystem.NewMemory())
+		// The second round follows an unconfirmed recovery, which must not hide the confirmed one.
+		for range 2 {
+			f.emptyNodes(f.listMetadataNodes()...)
+			time.Sleep(time.Second)
+			require.ErrorContains(t, f.recoverGroups(later), "a confirmed recovery has omitted")
+			require.NoError(t, f.recoverGroups(older))
+			f.requireContents()
+		}
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(time.Second)
+		options := f.newRecoveryOptions(later)
+		options.AcceptsAbandonedBackup = true
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+		f.requireContents()
+	})
 }

@@ -149,12 +149,12 @@ func (c *groupCopier) prepareReplacement(ctx context.Context, next groupCopy) er
 	return cmp.Or(c.directory.removeFiles(next.listFileNames()...), err)
 }
 
-// checkRecoverySource returns errLostCommits if the group's latest recovery has omitted entries of the current copy.
+// checkRecoverySource returns errLostCommits if one of the group's recoveries has omitted entries of the current copy.
 func (c *groupCopier) checkRecoverySource(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.RequestTimeout)
 	defer cancel()
 	view, err := c.Router.Refresh(ctx)
-	if (err == nil) && c.current.HasEntriesOmittedBy(view.Group(c.groupID).Recovery) {
+	if (err == nil) && c.current.HasEntriesOutside(view.Group(c.groupID).Recovery.ListLineage(false)) {
 		return errLostCommits
 	}
 	return err

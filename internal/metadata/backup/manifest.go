@@ -100,6 +100,12 @@ func (g Group) HasEntriesOmittedBy(recovery *protocol.Recovery) bool {
 	}
 }
 
+// HasEntriesOutside reports whether one of the recoveries in lineage has omitted entries of the copy.
+// lineage is a result of protocol.Recovery.ListLineage.
+func (g Group) HasEntriesOutside(lineage []*protocol.Recovery) bool {
+	return slices.ContainsFunc(lineage, g.HasEntriesOmittedBy)
+}
+
 func (g Group) listFileNames() []string { return []string{g.Snapshot.Name, g.Log.Name} }
 
 // GetSizeBytes returns the size of all copies.

@@ -103,7 +103,7 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 	return plan, errors.Join(
 		c.checkUnusableReplicas(plan), c.checkUnverifiedWrites(plan), c.checkLostCommits(s),
 		c.checkLostServersAreStopped(s), c.checkOmittedBackup(plan), c.checkUnusedBackup(ctx, s, plan),
-		c.checkQuarantinedStores(s, plan),
+		c.checkQuarantinedStores(s, plan), c.checkAbandonedBackup(s, plan),
 	)
 }
 
@@ -174,6 +174,26 @@ func (c *coordinator) checkUnusedBackup(ctx context.Context, s *survey, plan *Pl
 	}
 	return fmt.Errorf("shards %v already serve from a source that is older than the backup; %s; to keep the present "+
 		"state, repeat the command without --backup", shardIDs, advice)
+}
+
+// checkAbandonedBackup fails if the plan restores entries that a confirmed recovery has omitted, unless that is allowed.
+// The confirmation has deleted the fragments that those entries had stored, moved or rewritten.
+func (c *coordinator) checkAbandonedBackup(s *survey, plan *Plan) error {
+	var shardIDs []protocol.ShardID
+	for _, group := range plan.Groups {
+		if (group.Source != SourceBackup) || (group.GroupID == protocol.ControlGroupID) || c.AcceptsAbandonedBackup {
+			continue
+		}
+		if c.Backup.Groups[group.GroupID].HasEntriesOutside(s.view.Group(group.GroupID).Recovery.ListLineage(true)) {
+			shardIDs = append(shardIDs, group.GroupID)
+		}
+	}
+	if len(shardIDs) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the backup has changes of shards %v that a confirmed recovery has omitted, and whose fragments "+
+		"have since been deleted; pass a backup from after that recovery or the one that it used, or accept "+
+		"unreadable objects with --accept-abandoned-backup", shardIDs)
 }
 
 // checkUnverifiedWrites fails if the plan may commit a write that was reported as aborted, unless that is allowed.

@@ -58,6 +58,8 @@ type Options struct {
 	DiscardsDamagedReplicas bool
 	// AcceptsUnverifiedWrites continues from a survivor whose last writes a later leader may have aborted.
 	AcceptsUnverifiedWrites bool
+	// AcceptsAbandonedBackup restores a copy of a history that a confirmed recovery has omitted.
+	AcceptsAbandonedBackup bool
 	// AreLostServersStopped is required before Revision4, if no server answers at any metadata server's address.
 	AreLostServersStopped bool
 	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.
