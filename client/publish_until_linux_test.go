@@ -60,7 +60,7 @@ func mountRawFileSystem(t *testing.T, fileSystem fuse.RawFileSystem) string {
 	}
 	go server.Serve()
 	require.NoError(t, server.WaitMount())
-	t.Cleanup(func() { require.NoError(t, server.Unmount()) })
+	t.Cleanup(func() { require.NoError(t, testutil.UnmountFUSE(mountPoint, server.Unmount)) })
 	return mountPoint
 }
 

@@ -128,6 +128,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`publish --until` published the instrument's next run](until-publishes-next-run.md)
 - [`publish --until` committed while rsync was still copying the run](until-commits-during-rsync.md)
 - [`publish --until` committed staged files that had been lost](until-commits-lost-members.md)
+- [After an outage during its commit, `publish --until` refused its own files](until-conflicts-with-itself.md)
 - [`publish` accepted files that a restore had made unreadable during the call](publish-accepts-files-lost-by-restore.md)
 - [`publish --in-place` committed the files of a killed `publish`](in-place-commits-interrupted-publish.md)
 - [`publish --until` exited if its share failed after the marker](until-exits-at-share-outage.md)

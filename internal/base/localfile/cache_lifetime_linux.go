@@ -113,14 +113,14 @@ func computeCacheLifetime(processes fs.FS, fileSystemType, mountPoint string, op
 // listDaemonArguments returns the arguments, split at commas, of each process of program that may serve a mount point
 // with that last element.
 func listDaemonArguments(processes fs.FS, program, mountPointName string) (commandLines [][]string) {
-	namePaths, _ := fs.Glob(processes, "[0-9]*/comm") // The pattern is valid.
-	for _, namePath := range namePaths {
+	processIDs, _ := fs.Glob(processes, "[0-9]*") // The pattern is valid.
+	for _, processID := range processIDs {
 		// A process that has exited has neither file.
-		name, _ := fs.ReadFile(processes, namePath)
+		name, _ := fs.ReadFile(processes, processID+"/comm")
 		if strings.TrimSpace(string(name)) != program {
 			continue
 		}
-		commandLine, _ := fs.ReadFile(processes, path.Dir(namePath)+"/cmdline")
+		commandLine, _ := fs.ReadFile(processes, processID+"/cmdline")
 		arguments := strings.FieldsFunc(string(commandLine), func(c rune) bool { return (c == 0) || (c == ',') })
 		if slices.ContainsFunc(arguments, func(argument string) bool { return path.Base(argument) == mountPointName }) {
 			commandLines = append(commandLines, arguments)

@@ -16,6 +16,8 @@ import (
 	fusefs "github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
+
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 // modelTraits select the weaknesses of a modelFileSystem.
@@ -68,7 +70,7 @@ func mountModel(t *testing.T, model *modelFileSystem) string {
 	if err != nil {
 		t.Skipf("FUSE is not available: %v", err)
 	}
-	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
+	t.Cleanup(func() { assert.NoError(t, testutil.UnmountFUSE(mountPoint, server.Unmount)) })
 	return mountPoint
 }
 
