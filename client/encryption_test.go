@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,6 +132,54 @@ func TestUploadSpansTheChangeOfObjectLayout(t *testing.T) {
 		f.requireContent("key", append(before, after...))
 		require.True(t, f.isOnStorageDisk("before the change;"))
 		require.False(t, f.isOnStorageDisk("after the change;"))
+	})
+}
+
+// layoutChangeReader is empty, and raises the object layout when it is read, without a refresh of any client's map.
+type layoutChangeReader struct{ *fixture }
+
+func (r layoutChangeReader) Read([]byte) (int, error) {
+	_, err := admin.UpdateSettings(r.ctx, r.NewRouter("operator"), func(settings *protocol.Settings) {
+		settings.ObjectLayout = protocol.ObjectLayout2
+	})
+	time.Sleep(3 * time.Second)
+	return 0, cmp.Or(err, io.EOF)
+}
+
+func TestRunningPutEncryptsAfterTheChangeOfObjectLayout(t *testing.T) {
+	const marker = "after the change;"
+	for name, earlierSize := range map[string]int{"one stripe": 1000, "upload": stripeSize + 1000} {
+		t.Run(name, func(t *testing.T) {
+			runInConfiguredCluster(t, useObjectLayout1, func(t *testing.T, f *fixture) {
+				before, after := make([]byte, earlierSize), repeatMarker(marker, 300_000)
+				source := io.MultiReader(bytes.NewReader(before), layoutChangeReader{f}, bytes.NewReader(after))
+				_, err := f.store.Put(f.ctx, bucket, "key", source, client.PutOptions{})
+				require.NoError(t, err)
+				f.requireContent("key", append(before, after...))
+				require.False(t, f.isOnStorageDisk(marker))
+			})
+		})
+	}
+}
+
+func TestShardRefusesNewPlaintextInObjectLayout2(t *testing.T) {
+	runInConfiguredCluster(t, useObjectLayout1, func(t *testing.T, f *fixture) {
+		stageObject := func(key string) *client.StagedObject {
+			staged, err := f.store.Stage(f.ctx, bucket, key, bytes.NewReader(make([]byte, 100_000)), client.PutOptions{})
+			require.NoError(t, err)
+			return staged
+		}
+		early, late := stageObject("early"), stageObject("late")
+		committed, err := early.Commit(f.ctx, client.CommitOptions{})
+		require.NoError(t, err)
+		f.raiseObjectLayout()
+
+		_, err = late.Commit(f.ctx, client.CommitOptions{})
+		require.ErrorIs(t, err, client.ErrAttemptExpired)
+		require.ErrorContains(t, err, "not encrypted")
+		repeated, err := early.Commit(f.ctx, client.CommitOptions{})
+		require.NoError(t, err)
+		require.Equal(t, committed.Version, repeated.Version)
 	})
 }
 

@@ -45,6 +45,24 @@ func (s *Settings) CheckObjectLayoutRevision(layout uint32) error {
 	return nil
 }
 
+// CheckEncryption refuses a new plaintext stripe in ObjectLayout2. Its writer can encrypt it with a later map.
+func (s *Settings) CheckEncryption(isPlaintext bool) error {
+	if isPlaintext && (s.GetEffectiveObjectLayout() >= ObjectLayout2) {
+		return Errorf(Code_ATTEMPT_EXPIRED, "the stripe is not encrypted, but object_layout is %d; "+
+			"repeat the write, with a client of v0.5.0 or later", ObjectLayout2)
+	}
+	return nil
+}
+
+// CheckPackEncoding refuses a pack of sizeBytes that was cut for more data fragments, or that lacks the encryption.
+func (s *Settings) CheckPackEncoding(sizeBytes int, isPlaintext bool) error {
+	if sizeBytes > int(s.DataFragmentCount)*MaxFragmentBytes {
+		return Errorf(Code_ATTEMPT_EXPIRED, "a stripe of %d bytes does not fit in %d data fragments",
+			sizeBytes, s.DataFragmentCount)
+	}
+	return s.CheckEncryption(isPlaintext)
+}
+
 // ComputeMaxPackBytes returns the largest number of stored bytes in a new pack.
 func (s *Settings) ComputeMaxPackBytes() int {
 	stripeBytes := min(int(s.DataFragmentCount)*MaxFragmentBytes, maxStripeBytes)

@@ -36,8 +36,10 @@ type WriteFragmentRequest struct {
 	ClientKeyId string `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
 	// The client limits a stripe's fragments on provisional and returned disks. Only servers of v0.4.0 read this.
 	LimitsHideableDisks bool `protobuf:"varint,71,opt,name=limits_hideable_disks,json=limitsHideableDisks,proto3" json:"limits_hideable_disks,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The fragment belongs to an unencrypted stripe, which a server refuses in object layout 2.
+	IsPlaintext   bool `protobuf:"varint,72,opt,name=is_plaintext,json=isPlaintext,proto3" json:"is_plaintext,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteFragmentRequest) Reset() {
@@ -115,6 +117,13 @@ func (x *WriteFragmentRequest) GetClientKeyId() string {
 func (x *WriteFragmentRequest) GetLimitsHideableDisks() bool {
 	if x != nil {
 		return x.LimitsHideableDisks
+	}
+	return false
+}
+
+func (x *WriteFragmentRequest) GetIsPlaintext() bool {
+	if x != nil {
+		return x.IsPlaintext
 	}
 	return false
 }
@@ -1030,7 +1039,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\x99\x02\n" +
+	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\xbc\x02\n" +
 	"\x14WriteFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
@@ -1039,7 +1048,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\x12#\n" +
 	"\ris_background\x18< \x01(\bR\fisBackground\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x122\n" +
-	"\x15limits_hideable_disks\x18G \x01(\bR\x13limitsHideableDisks\"\xfc\x02\n" +
+	"\x15limits_hideable_disks\x18G \x01(\bR\x13limitsHideableDisks\x12!\n" +
+	"\fis_plaintext\x18H \x01(\bR\visPlaintext\"\xfc\x02\n" +
 	"\x13ReadFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +

@@ -30,6 +30,7 @@ func (m *WriteFragmentRequest) CloneVT() *WriteFragmentRequest {
 	r.IsBackground = m.IsBackground
 	r.ClientKeyId = m.ClientKeyId
 	r.LimitsHideableDisks = m.LimitsHideableDisks
+	r.IsPlaintext = m.IsPlaintext
 	if rhs := m.FragmentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -420,6 +421,9 @@ func (this *WriteFragmentRequest) EqualVT(that *WriteFragmentRequest) bool {
 		return false
 	}
 	if this.LimitsHideableDisks != that.LimitsHideableDisks {
+		return false
+	}
+	if this.IsPlaintext != that.IsPlaintext {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -867,6 +871,18 @@ func (m *WriteFragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPlaintext {
+		i--
+		if m.IsPlaintext {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LimitsHideableDisks {
 		i--
@@ -1788,6 +1804,9 @@ func (m *WriteFragmentRequest) SizeVT() (n int) {
 	if m.LimitsHideableDisks {
 		n += 3
 	}
+	if m.IsPlaintext {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2293,6 +2312,26 @@ func (m *WriteFragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LimitsHideableDisks = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlaintext", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlaintext = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

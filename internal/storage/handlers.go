@@ -52,7 +52,11 @@ func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRe
 		call.Fail(err)
 		return
 	}
-	d, err := s.findDisk(s.options.Router.View(), request.DiskId)
+	view := s.options.Router.View()
+	d, err := s.findDisk(view, request.DiskId)
+	if err == nil {
+		err = view.Settings().CheckEncryption(request.IsPlaintext)
+	}
 	if err != nil {
 		call.Fail(err)
 		return

@@ -2,21 +2,27 @@ package metadata_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 const fullStripeSize = 300_001
@@ -143,7 +149,26 @@ func TestUploadFromPipeSpansALowerDataFragmentCount(t *testing.T) {
 		)
 		_, err := f.store.Put(t.Context(), bucketName, "key", source, client.PutOptions{})
 		require.NoError(t, err)
-		require.Equal(t, []string{"4+3", "2+3"}, f.listCodings("key")[1:])
+		codings := f.listCodings("key")
+		require.Equal(t, []string{"2+3"}, slices.Compact(codings[1:]))
+		f.contents["key"] = content
+		f.requireContents()
+	})
+}
+
+func TestPutOfOneStripeSpansALowerDataFragmentCount(t *testing.T) {
+	runSimulation(t, configureSettingsChange, func(t *testing.T, f *fixture) {
+		content := testutil.GenerateBytes(protocol.MaxFragmentBytes + 100_000)
+		lowerCoding := callbackReader(func() {
+			f.changeCoding(1, 3, false)
+			time.Sleep(time.Second)
+			_, err := f.store.GetBucket(t.Context(), bucketName)
+			require.NoError(t, err)
+		})
+		source := io.MultiReader(bytes.NewReader(content), lowerCoding)
+		_, err := f.store.Put(t.Context(), bucketName, "key", source, client.PutOptions{})
+		require.NoError(t, err)
+		require.Equal(t, []string{"1+3", "1+3"}, f.listCodings("key"))
 		f.contents["key"] = content
 		f.requireContents()
 	})
@@ -355,5 +380,55 @@ func TestCensusFencesALeaderWithAnEarlierMap(t *testing.T) {
 			Key: "key", Operation: &protocol.Command_ReplaceFragments{ReplaceFragments: replace},
 		})
 		require.ErrorContains(t, err, "was checked at epoch 0")
+	})
+}
+
+// The change falls between a pack's cut and its staging.
+func TestPlannedPacksFollowALowerDataFragmentCount(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureSettingsChange(options)
+		options.Settings.ShardCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		store := f.NewObjectClient("packer")
+		content := testutil.GenerateBytes(objectio.MaxMemberBytes - 1)
+		var window objectio.PackWindow
+		// putPack calls onRead for each member.
+		putPack := func(prefix string, memberCount int, onRead func()) (keys []string) {
+			var entries []objectio.PackEntry
+			for index := range memberCount {
+				keys = append(keys, fmt.Sprint(prefix, index))
+				entries = append(entries, objectio.PackEntry{Key: keys[index], Size: len(content)})
+			}
+			plans, err := store.PlanPacks(t.Context(), bucketName, entries)
+			require.NoError(t, err)
+			require.Len(t, plans, 1)
+			read := func(
+				_ context.Context, _ objectio.PackEntry, destination []byte, _ *objectio.PutOptions,
+			) (objectio.Checksum, error) {
+				onRead()
+				copy(destination, content)
+				return xxh3.Hash128(content).Bytes(), nil
+			}
+			consume := func(_ []objectio.PackEntry, results []objectio.MemberResult) (err error) {
+				for _, result := range results {
+					err = errors.Join(err, result.Err)
+				}
+				return err
+			}
+			require.NoError(t, store.PutPlan(t.Context(), &window, plans[0], 0, read, consume))
+			return keys
+		}
+		putPack("window-growth-", 6, func() {})
+		keys := putPack("key-", 6, sync.OnceFunc(func() {
+			f.changeCoding(1, 3, false)
+			_, err := store.RefreshView(t.Context())
+			require.NoError(t, err)
+		}))
+		for _, key := range keys {
+			require.Equal(t, []string{"1+3"}, f.listCodings(key))
+			f.contents[key] = content
+		}
+		f.requireContents()
 	})
 }

@@ -103,7 +103,7 @@ func (c *Client) AdmitAndLookUp(
 	return result, err
 }
 
-// StagePack stages data, which holds spanCount spans, under a new attempt of t. It is the first step of an operation.
+// StagePack is Transfer.StagePack under a new attempt of t. It is the first step of an operation.
 func (c *Client) StagePack(ctx context.Context, t Target, data []byte, spanCount int) (*protocol.Stripe, error) {
 	err := c.fullShards.checkSpace(ctx, c.GetShardID(t))
 	if err != nil {

@@ -58,6 +58,18 @@ func (p PackPlan) computeStoredSize(entry PackEntry) int {
 	return protocol.ComputeEncryptedSize(entry.Size)
 }
 
+// countFittingEntries returns how many of the first entries fit in a pack of maxPackBytes.
+func (p PackPlan) countFittingEntries(maxPackBytes int) int {
+	packBytes := 0
+	for index, entry := range p.Entries {
+		packBytes += p.computeStoredSize(entry)
+		if packBytes > maxPackBytes {
+			return index
+		}
+	}
+	return len(p.Entries)
+}
+
 // SumSizes returns the size of all objects.
 func (p PackPlan) SumSizes() (totalBytes int) {
 	for _, entry := range p.Entries {

@@ -2,6 +2,7 @@ package objectio
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -34,12 +35,12 @@ func (c *Client) PutPlan(
 	ctx context.Context, window *PackWindow, plan PackPlan, maxMemberCount int, read MemberReader,
 	consume func([]PackEntry, []MemberResult) error,
 ) error {
-	return window.sendPlan(ctx, plan, maxMemberCount, read, c.PutPack, consume)
+	return window.sendPlan(ctx, c, plan, maxMemberCount, read, c.PutPack, consume)
 }
 
 // sendPlan is PutPlan with send in place of PutPack.
 func (w *PackWindow) sendPlan(
-	ctx context.Context, plan PackPlan, maxMemberCount int, read MemberReader,
+	ctx context.Context, client *Client, plan PackPlan, maxMemberCount int, read MemberReader,
 	send func(context.Context, *Pack) ([]MemberResult, error), consume func([]PackEntry, []MemberResult) error,
 ) error {
 	for remaining := plan.Entries; len(remaining) > 0; remaining = remaining[len(plan.Entries):] {
@@ -47,6 +48,8 @@ func (w *PackWindow) sendPlan(
 		if maxMemberCount > 0 {
 			plan.Entries = remaining[:min(maxMemberCount, len(remaining))]
 		}
+		// The plan may be for a coding with more data fragments.
+		plan.Entries = plan.Entries[:max(plan.countFittingEntries(client.GetSettings().ComputeMaxPackBytes()), 1)]
 		entryCount, weight, err := w.acquireEntries(ctx, plan.Entries)
 		if err != nil {
 			return ConvertError(ctx, err, ErrUnavailable)
@@ -60,6 +63,11 @@ func (w *PackWindow) sendPlan(
 			pack.Release()
 		}
 		w.releaseWeight(weight, time.Since(startTime))
+		fittingCount := plan.countFittingEntries(client.GetSettings().ComputeMaxPackBytes())
+		if errors.Is(err, ErrAttemptExpired) && (fittingCount > 0) && (fittingCount < entryCount) {
+			plan.Entries = nil // The coding has changed during this pack, so its entries are cut again.
+			continue
+		}
 		if err == nil {
 			err = consume(plan.Entries, results)
 		}

@@ -152,16 +152,14 @@ func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error 
 	pack, span := data.encodePack(ctx)
 	for stageCount := 1; ; stageCount++ {
 		stripe, err := runInWindow(ctx, len(pack), func() (*protocol.Stripe, error) {
-			return p.client.stageStripe(ctx, p.target, pack, 1)
+			return p.client.stageStripe(ctx, p.target, pack, countSpans(span))
 		})
-		if err != nil {
-			return err
+		if err == nil {
+			stripe.Offset = uint64(data.offset)
+			attach := &protocol.AttachAttempt{UploadId: p.uploadID, PartId: p.partID, Stripe: stripe, Span: span}
+			command := &protocol.Command{Operation: &protocol.Command_AttachAttempt{AttachAttempt: attach}}
+			_, err = p.client.ProposeCommand(ctx, p.target, command, ErrUnavailable)
 		}
-		stripe.Offset = uint64(data.offset)
-		operation := &protocol.Command_AttachAttempt{
-			AttachAttempt: &protocol.AttachAttempt{UploadId: p.uploadID, PartId: p.partID, Stripe: stripe, Span: span},
-		}
-		_, err = p.client.ProposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable)
 		if err == nil {
 			reportProgress(p.progress, len(data.Bytes))
 		}
@@ -169,7 +167,28 @@ func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error 
 			return err
 		}
 		p.client.refreshAfterExpiry(ctx)
+		if p.client.isEncodingOutdated(data, pack) {
+			return p.attachReencodedStripes(ctx, data, pack, span)
+		}
 	}
+}
+
+// attachReencodedStripes attaches the content of data as the stripes of the present settings.
+func (p *partPipeline) attachReencodedStripes(
+	ctx context.Context, data stripeData, pack []byte, span *protocol.Span,
+) error {
+	reader, err := p.client.rereadStripe(data, pack, span)
+	for (err == nil) && !reader.isAtEnd {
+		piece, _ := reader.allocateStripe(true)
+		err = reader.fillStripe(ctx, piece, 0)
+		if err != nil {
+			break
+		}
+		piece.offset += data.offset
+		err = p.attachStripe(ctx, piece)
+		reader.releaseStripe(piece)
+	}
+	return err
 }
 
 // renewUntilDone keeps the upload and the part alive while the source stalls.

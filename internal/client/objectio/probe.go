@@ -31,7 +31,7 @@ type stagingSwap struct {
 //
 // Puts with one swapKey stage one at a time, and probe after each wait. The content of the losers would otherwise
 // delay that of the next winner, until it is stale too.
-func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err error) {
+func (s *StagedObject) probeAndStage(ctx context.Context, data []byte, spanCount int) (err error) {
 	s.client.router.PreconnectLeader(s.client.GetShardID(s.target))
 	condition := s.options.Condition
 	if s.mayProbe && (condition != Condition{}) && (s.size >= MinProbedBytes) {
@@ -43,7 +43,7 @@ func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err erro
 		value, isOccupied := s.client.stagingSwaps.LoadOrStore(key, &stagingSwap{done: make(chan struct{})})
 		swap, _ := value.(*stagingSwap)
 		if !isOccupied {
-			s.stripe, err = s.client.StagePack(ctx, s.target, data, 1)
+			s.stripe, err = s.client.StagePack(ctx, s.target, data, spanCount)
 			swap.hasFailed = err != nil
 			s.client.stagingSwaps.Delete(key)
 			close(swap.done)
@@ -61,7 +61,7 @@ func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err erro
 		err = s.probeCondition(ctx)
 	}
 	if err == nil {
-		s.stripe, err = s.client.StagePack(ctx, s.target, data, 1)
+		s.stripe, err = s.client.StagePack(ctx, s.target, data, spanCount)
 	}
 	return err
 }

@@ -234,6 +234,11 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 		}
 		reader.expectedSize = s.options.Size
 	}
+	return s.stageReader(ctx, reader)
+}
+
+// stageReader stages the content of reader inline, as one stripe or as an upload.
+func (s *StagedObject) stageReader(ctx context.Context, reader *sourceReader) error {
 	data, err := reader.readFirstStripe(ctx)
 	if err != nil {
 		return err
@@ -247,16 +252,32 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	s.crc64 = crc.Compute64(data.Bytes)
 	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
 		s.inlineData = append(s.inlineData, data.Bytes...)
-	} else {
-		var pack []byte
-		pack, s.span = data.encodePack(ctx)
-		err := s.probeAndStage(ctx, pack)
-		if err != nil {
-			return err
-		}
+		reportProgress(s.options.Progress, len(data.Bytes))
+		return nil
 	}
-	reportProgress(s.options.Progress, len(data.Bytes))
-	return nil
+	return s.stageOnlyStripe(ctx, data)
+}
+
+// stageOnlyStripe starts again with the content of data if the coding or the object layout has changed meanwhile.
+func (s *StagedObject) stageOnlyStripe(ctx context.Context, data stripeData) error {
+	pack, span := data.encodePack(ctx)
+	err := s.probeAndStage(ctx, pack, countSpans(span))
+	if err == nil {
+		s.span = span
+		reportProgress(s.options.Progress, len(data.Bytes))
+	}
+	if !errors.Is(err, ErrAttemptExpired) {
+		return err
+	}
+	s.client.refreshAfterExpiry(ctx)
+	if !s.client.isEncodingOutdated(data, pack) {
+		return err
+	}
+	reader, err := s.client.rereadStripe(data, pack, span)
+	if err != nil {
+		return err
+	}
+	return s.stageReader(admission.WithoutQueueBound(ctx), reader)
 }
 
 // stageUpload stages an object of several stripes as an upload with one part.

@@ -33,10 +33,11 @@ func (u *RunUpload) StagePlan(
 	ctx context.Context, plan PackPlan, maxMemberCount int, read MemberReader, onStaged func([]PackEntry),
 ) error {
 	send := func(ctx context.Context, pack *Pack) ([]MemberResult, error) { return nil, u.stagePack(ctx, pack) }
-	return u.window.sendPlan(ctx, plan, maxMemberCount, read, send, func(entries []PackEntry, _ []MemberResult) error {
+	consume := func(entries []PackEntry, _ []MemberResult) error {
 		onStaged(entries)
 		return nil
-	})
+	}
+	return u.window.sendPlan(ctx, u.client, plan, maxMemberCount, read, send, consume)
 }
 
 func (u *RunUpload) stagePack(ctx context.Context, pack *Pack) error {

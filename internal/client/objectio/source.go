@@ -1,6 +1,7 @@
 package objectio
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -38,6 +39,34 @@ func (d stripeData) encodePack(ctx context.Context) (pack []byte, span *protocol
 	defer traced.End()
 	pack = d.Bytes[:protocol.ComputeEncryptedSize(len(d.Bytes))]
 	return pack, encryption.EncryptSpan(pack, len(d.Bytes))
+}
+
+// countSpans returns the spanCount of Transfer.StagePack for a result of encodePack.
+func countSpans(span *protocol.Span) int {
+	if span == nil {
+		return 0
+	}
+	return 1
+}
+
+// isEncodingOutdated reports whether the present settings refuse the pack of data.
+func (c *Client) isEncodingOutdated(data stripeData, pack []byte) bool {
+	return c.GetSettings().CheckPackEncoding(len(pack), !data.needsEncryption) != nil
+}
+
+// rereadStripe undoes the encodePack that has returned pack and span. It returns a reader that cuts and encrypts
+// the content of data for the present settings.
+func (c *Client) rereadStripe(data stripeData, pack []byte, span *protocol.Span) (*sourceReader, error) {
+	if span != nil {
+		plaintext := buffer.Get(len(data.Bytes))
+		defer plaintext.Release()
+		err := encryption.DecryptChunks(plaintext.Bytes, span, encryption.FindChunks(0, len(data.Bytes)), pack)
+		if err != nil {
+			return nil, fmt.Errorf("%w: decrypt a stripe in memory: %w", ErrChecksumMismatch, err)
+		}
+		copy(data.Bytes, plaintext.Bytes)
+	}
+	return c.newSourceReader(bytes.NewReader(data.Bytes), int64(len(data.Bytes)))
 }
 
 // interruptibleSource is a source whose blocked Read the client can end.

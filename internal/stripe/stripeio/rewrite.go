@@ -170,7 +170,7 @@ func (t *Transfer) StageRewrite(
 	data := interleaveHeader(header, payload.Bytes)
 	payload.Release()
 	defer data.Release()
-	return t.stageStripe(ctx, header.NewStripe(), data.Bytes, t.findMajorityClass(source.Stripe))
+	return t.stageStripe(ctx, header.NewStripe(), data.Bytes, t.findMajorityClass(source.Stripe), false)
 }
 
 // findMajorityClass returns the class that a rewrite keeps, so that it brings no demoted pack back to flash.

@@ -40,6 +40,7 @@ type staging struct {
 	// class is preferred for the remaining writes.
 	class       protocol.DiskClass
 	clientKeyID string
+	isPlaintext bool
 
 	// failedDiskIDs are not tried again before the next backoff.
 	failedDiskIDs []protocol.DiskID
@@ -52,7 +53,8 @@ type staging struct {
 }
 
 // Stage encodes data and returns its descriptor once all k+m fragments are
-// durable. data holds 1 byte to the full stripe of any coding, and is not retained.
+// durable. data is not empty, and is not retained. If it exceeds the full stripe
+// of the present coding, the error is ATTEMPT_EXPIRED.
 //
 // A fragment may reach several disks under one ID. The descriptor names one of
 // them, and the storage servers collect the other copies.
@@ -60,12 +62,17 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 	return t.StagePack(ctx, attemptID, data, 1)
 }
 
-// StagePack is Stage for data that holds spanCount spans. Their mean size selects the class of its disks.
+// StagePack is Stage for data that holds spanCount encrypted spans. Their mean size selects the class of its disks.
+// A spanCount of 0 marks plaintext, which fails with ATTEMPT_EXPIRED in object layout 2.
 func (t *Transfer) StagePack(
 	ctx context.Context, attemptID protocol.AttemptID, data []byte, spanCount int,
 ) (*protocol.Stripe, error) {
 	settings := t.router.View().Settings()
-	// data may have been cut for a coding with more data fragments.
+	isPlaintext := spanCount == 0
+	err := settings.CheckPackEncoding(len(data), isPlaintext)
+	if err != nil {
+		return nil, err
+	}
 	requiredCount := (len(data) + protocol.MaxFragmentBytes - 1) / protocol.MaxFragmentBytes
 	dataCount := max(erasure.ChooseDataFragmentCount(len(data), settings), requiredCount)
 	fragmentCount := dataCount + int(settings.ParityFragmentCount)
@@ -76,12 +83,13 @@ func (t *Transfer) StagePack(
 		DiskIds:           make([]protocol.DiskID, fragmentCount),
 		Checksums:         make([]uint64, fragmentCount),
 	}
-	return t.stageStripe(ctx, stripe, data, placement.ChooseClass(stripe.FragmentSize()/spanCount))
+	class := placement.ChooseClass(stripe.FragmentSize() / max(spanCount, 1))
+	return t.stageStripe(ctx, stripe, data, class, isPlaintext)
 }
 
 // stageStripe sets the disks and the checksums of stripe. data is the concatenation of its data fragments.
 func (t *Transfer) stageStripe(
-	ctx context.Context, stripe *protocol.Stripe, data []byte, class protocol.DiskClass,
+	ctx context.Context, stripe *protocol.Stripe, data []byte, class protocol.DiskClass, isPlaintext bool,
 ) (*protocol.Stripe, error) {
 	dataCount := int(stripe.DataFragmentCount)
 	parityCount := len(stripe.DiskIds) - dataCount
@@ -92,6 +100,7 @@ func (t *Transfer) stageStripe(
 
 	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
 	s.class = class
+	s.isPlaintext = isPlaintext
 	s.stripe = stripe
 	s.tables = tables
 	for index := range fragments {
@@ -178,10 +187,11 @@ func (s *staging) recordCall(completed *call) {
 		if (protocol.GetCode(completed.err) == protocol.Code_OVERLOADED) && !s.isOverBudget {
 			s.isOverBudget = !s.acquireBudget(1)
 		}
-		if isRefusal(completed.err) {
+		isRefused := isRefusal(completed.err) || (protocol.GetCode(completed.err) == protocol.Code_ATTEMPT_EXPIRED)
+		if isRefused {
 			s.refusalCount++
 		}
-		if s.refusalCount <= s.parityCount || isRefusal(completed.err) {
+		if (s.refusalCount <= s.parityCount) || isRefused {
 			s.lastFailure = fmt.Errorf("disk %d: %w", completed.diskID, completed.err)
 		}
 	}
@@ -377,6 +387,7 @@ func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID protoco
 			ChecksumTable:       s.getTable(fragmentIndex),
 			ClientKeyId:         s.clientKeyID,
 			LimitsHideableDisks: true,
+			IsPlaintext:         s.isPlaintext,
 			IsBackground:        s.stripe.HeaderSize > 0,
 		},
 		Payload: s.fragments[fragmentIndex : fragmentIndex+1],
