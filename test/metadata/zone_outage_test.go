@@ -46,22 +46,18 @@ func TestPutLeavesAZoneThatFailsAfterItsFirstAnswer(t *testing.T) {
 		defer store.Close()
 
 		content := bytes.NewReader(make([]byte, 200_000))
-		_, err = store.Put(f.newContext(2*time.Second), bucketName, "key", content, client.PutOptions{})
-		require.NoError(t, err)
-		zoneHolders := slices.DeleteFunc(f.listStripeNodes("key"), func(name string) bool {
-			return getZone(name) != "zone-1"
-		})
-		require.Len(t, zoneHolders, 1)
+		require.Equal(t, 1, f.countClientFragments("key", func() {
+			_, err = store.Put(f.newContext(2*time.Second), bucketName, "key", content, client.PutOptions{})
+			require.NoError(t, err)
+		}))
 	})
 }
 
 func TestOperationsAvoidASilentZoneUntilItAnswersAProbe(t *testing.T) {
 	runSimulation(t, useLargeZones, func(t *testing.T, f *fixture) {
 		f.putFullStripes("before-", 20)
-		countZoneFragments := func(key string) int {
-			return len(slices.DeleteFunc(f.listStripeNodes(key), func(name string) bool {
-				return getZone(name) != "zone-1"
-			}))
+		putAndCountZoneFragments := func(key string) int {
+			return f.countClientFragments(key, func() { f.putObject(key, 200_000) })
 		}
 		zoneHosts := listHostNames(f.listZoneServers("zone-1")[1:]...)
 		f.separateHosts([]string{"client"}, zoneHosts)
@@ -70,9 +66,7 @@ func TestOperationsAvoidASilentZoneUntilItAnswersAProbe(t *testing.T) {
 		hedgeCount := f.store.GetStats().HedgeCount
 		f.requireContents()
 		for index := range 30 {
-			key := fmt.Sprint("during-", index)
-			f.putObject(key, 200_000)
-			require.Zero(t, countZoneFragments(key))
+			require.Zero(t, putAndCountZoneFragments(fmt.Sprint("during-", index)))
 			time.Sleep(100 * time.Millisecond)
 		}
 		require.Equal(t, hedgeCount, f.store.GetStats().HedgeCount)
@@ -80,8 +74,7 @@ func TestOperationsAvoidASilentZoneUntilItAnswersAProbe(t *testing.T) {
 		// The silence lasts 2 s without operations, so only a probe can end it.
 		f.Network.Heal()
 		time.Sleep(time.Second)
-		f.putObject("after", 200_000)
-		require.Equal(t, 2, countZoneFragments("after"))
+		require.Equal(t, 2, putAndCountZoneFragments("after"))
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 // getZone deals the servers of each role into zone-1, zone-2 and zone-0.
@@ -42,6 +43,32 @@ func useThreeZones(options *simcluster.Options) {
 func (f *fixture) listZoneServers(zone string) []*simcluster.Node {
 	servers := slices.Concat(f.listMetadataNodes(), f.ListNodes(config.RoleStorage))
 	return slices.DeleteFunc(servers, func(node *simcluster.Node) bool { return getZone(node.Config.Name) != zone })
+}
+
+// countLeaderCopies returns how many fragments the metadata servers have copied to other zones before a commit.
+func (f *fixture) countLeaderCopies() (fragmentCount int) {
+	for _, node := range f.listMetadataNodes() {
+		families, err := node.GetRunning().Metrics().Gather()
+		require.NoError(f.t, err)
+		for _, family := range families {
+			for _, series := range family.Metric {
+				isCounted := (family.GetName() == "cpstore_metadata_repair_fragments_total") &&
+					(series.Label[0].GetValue() == "staged_spreading")
+				if isCounted {
+					fragmentCount += int(series.GetCounter().GetValue())
+				}
+			}
+		}
+	}
+	return fragmentCount
+}
+
+// countClientFragments runs putKey, and returns how many fragments of key its client has itself written to zone-1.
+func (f *fixture) countClientFragments(key string, putKey func()) int {
+	previousCopyCount := f.countLeaderCopies()
+	putKey()
+	zoneHolders := slices.DeleteFunc(f.listStripeNodes(key), func(name string) bool { return getZone(name) != "zone-1" })
+	return len(zoneHolders) - (f.countLeaderCopies() - previousCopyCount)
 }
 
 // requireEachZoneLossIsSurvived compares the status with what happens.
@@ -76,6 +103,58 @@ func TestStripesOfAZoneOutageAreSpreadAfterIt(t *testing.T) {
 
 				f.startNodes(f.listZoneServers("zone-1")...)
 				f.requireEachZoneLossIsSurvived()
+			})
+		})
+	}
+}
+
+// stageDuringZoneOutage returns a concentrated stripe, once the zone is back and the status reports zone survival.
+func (f *fixture) stageDuringZoneOutage(key string) *client.StagedObject {
+	f.waitForHealthyStatus()
+	storageServers := f.listZoneServers("zone-1")[2:]
+	powerOffNodes(storageServers)
+	// With the outage in its map, the client puts three fragments in each other zone.
+	time.Sleep(10 * time.Second)
+	_, err := f.store.GetBucket(f.t.Context(), bucketName)
+	require.NoError(f.t, err)
+	content := testutil.GenerateBytes(fullStripeSize)
+	staged, err := f.store.Stage(f.t.Context(), bucketName, key, bytes.NewReader(content), client.PutOptions{})
+	require.NoError(f.t, err)
+	f.startNodes(storageServers...)
+	time.Sleep(10 * time.Second)
+	require.Equal(f.t, "yes", f.waitForHealthyStatus().Survival.Zone.String())
+	f.contents[key] = content
+	return staged
+}
+
+func TestLateCommitKeepsZoneSurvival(t *testing.T) {
+	runSimulation(t, useThreeZones, func(t *testing.T, f *fixture) {
+		staged := f.stageDuringZoneOutage("key")
+		committed, err := staged.Commit(t.Context(), client.CommitOptions{})
+		require.NoError(t, err)
+		powerOffNodes(f.listZoneServers("zone-0"))
+		f.requireContents()
+
+		// A retry names the original disks, and keeps its outcome although those no longer suffice.
+		repeated, err := staged.Commit(t.Context(), client.CommitOptions{})
+		require.NoError(t, err)
+		require.Equal(t, committed.Version, repeated.Version)
+		f.startNodes(f.listZoneServers("zone-0")...)
+		time.Sleep(2 * f.refreshView().Settings().StageTimeout())
+		f.requireReclaimed()
+		f.requireEachZoneLossIsSurvived()
+	})
+}
+
+func TestLateCommitIntoALostZoneIsRefused(t *testing.T) {
+	for name, outage := range map[string]time.Duration{"undetected": 0, "in the map": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, useThreeZones, func(t *testing.T, f *fixture) {
+				staged := f.stageDuringZoneOutage("key")
+				powerOffNodes(f.listZoneServers("zone-0")[2:])
+				time.Sleep(outage)
+				_, err := staged.Commit(t.Context(), client.CommitOptions{})
+				require.ErrorIs(t, err, client.ErrAttemptExpired)
 			})
 		})
 	}
@@ -121,30 +200,26 @@ func TestBriefStallConcentratesNoStripe(t *testing.T) {
 				require.Equal(t, map[string]int{"zone-0": 2, "zone-1": 2, "zone-2": 2}, zoneCounts)
 			}
 		}
+		require.Zero(t, f.countLeaderCopies())
 	})
 }
 
 func TestDistantZoneIsUsedAgainAfterAStall(t *testing.T) {
 	runSimulation(t, useThreeZones, func(t *testing.T, f *fixture) {
 		f.putFullStripes("warm-up-", 20)
-		putWithDelay := func(delay time.Duration, putCount int) (lastKey string) {
+		putWithDelay := func(delay time.Duration, putCount int) (lastFragmentCount int) {
 			for _, name := range listHostNames(f.listZoneServers("zone-1")[2:]...) {
 				f.Network.SetDelay(name, "client", delay)
 			}
 			for index := range putCount {
-				lastKey = fmt.Sprint("key-", delay, "-", index)
-				f.putObject(lastKey, 200_000)
+				key := fmt.Sprint("key-", delay, "-", index)
+				lastFragmentCount = f.countClientFragments(key, func() { f.putObject(key, 200_000) })
 				time.Sleep(100 * time.Millisecond)
 			}
-			return lastKey
+			return lastFragmentCount
 		}
-		countZoneFragments := func(key string) int {
-			return len(slices.DeleteFunc(f.listStripeNodes(key), func(name string) bool {
-				return getZone(name) != "zone-1"
-			}))
-		}
-		require.Zero(t, countZoneFragments(putWithDelay(600*time.Millisecond, 2)))
-		require.Equal(t, 2, countZoneFragments(putWithDelay(100*time.Millisecond, 20)))
+		require.Zero(t, putWithDelay(600*time.Millisecond, 2))
+		require.Equal(t, 2, putWithDelay(100*time.Millisecond, 20))
 	})
 }
 

@@ -93,22 +93,22 @@ func (h stripeHealth) computePriority() int {
 }
 
 // pickTarget is pickTargetInClass for the class of the fragment's present disk.
-func (l *leader) pickTarget(
+func (s *Service) pickTarget(
 	diskIDs []protocol.DiskID, fragmentIndex int, isExcluded func(diskID protocol.DiskID) bool,
 ) (protocol.DiskID, bool) {
-	class := l.topology.Load().view.Disk(diskIDs[fragmentIndex]).GetClass()
-	return l.pickTargetInClass(class, diskIDs, fragmentIndex, isExcluded)
+	class := s.topology.Load().view.Disk(diskIDs[fragmentIndex]).GetClass()
+	return s.pickTargetInClass(class, diskIDs, fragmentIndex, isExcluded)
 }
 
 // pickTargetInClass returns a disk for one fragment that obeys the placement rule together with the other diskIDs.
 // It prefers a server with few rebuilds in flight: the valid targets are skewed toward
 // the lost disk's machine and rack, and their queue would hold every slot.
-func (l *leader) pickTargetInClass(
+func (s *Service) pickTargetInClass(
 	preferredClass protocol.DiskClass, diskIDs []protocol.DiskID, fragmentIndex int,
 	isExcluded func(diskID protocol.DiskID) bool,
 ) (diskID protocol.DiskID, isFound bool) {
-	topology := l.topology.Load()
-	pool := l.options.Router.Pool()
+	topology := s.topology.Load()
+	pool := s.options.Router.Pool()
 	otherDiskIDs := slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:])
 	bestCount := math.MaxInt
 	for range targetChoiceCount {
@@ -120,7 +120,7 @@ func (l *leader) pickTargetInClass(
 		if err != nil {
 			break
 		}
-		count := l.rebuildLoad.getCount(topology.getAddress(targets[0]))
+		count := s.rebuildLoad.getCount(topology.getAddress(targets[0]))
 		if count < bestCount {
 			diskID = targets[0]
 			bestCount = count

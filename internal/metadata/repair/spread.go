@@ -118,8 +118,8 @@ func (t *topology) isAwaitingZone() bool {
 
 // planSpreading moves the fragments beyond the stripe's parity count out of each zone, as far as other zones have room.
 // It returns nil if none can move, or if the stripe awaits a repair, which a move would make fail.
-func (l *leader) planSpreading(stripe *protocol.Stripe) *protocol.ReplaceFragments {
-	topology := l.topology.Load()
+func (s *Service) planSpreading(stripe *protocol.Stripe) *protocol.ReplaceFragments {
+	topology := s.topology.Load()
 	view := topology.view
 	health := topology.evaluateStripe(inspection{stripe: stripe})
 	parityCount := health.countSpareFragments(0)
@@ -134,9 +134,9 @@ func (l *leader) planSpreading(stripe *protocol.Stripe) *protocol.ReplaceFragmen
 		if placement.CountInZone(view, diskIDs, view.NodeByDisk(sourceID).GetZone()) <= parityCount {
 			continue
 		}
-		targetID, isFound := l.pickTarget(diskIDs, fragmentIndex, func(diskID protocol.DiskID) bool {
+		targetID, isFound := s.pickTarget(diskIDs, fragmentIndex, func(diskID protocol.DiskID) bool {
 			isZoneFull := placement.CountInZone(view, diskIDs, view.NodeByDisk(diskID).GetZone()) >= parityCount
-			return isZoneFull || l.refusals.hasRefused(diskID) ||
+			return isZoneFull || s.refusals.hasRefused(diskID) ||
 				topology.exceedsProvisionalLimit(diskIDs, fragmentIndex, diskID)
 		})
 		if !isFound {
