@@ -132,10 +132,11 @@ func (b *balancer) repair(group *protocol.Group, report *protocol.GroupReport) {
 	if !b.hasQuorum(kept, 1, report) {
 		return
 	}
+	candidates := b.listRepairCandidates(kept, report)
 	reinstated := findRecord(group.Replicas, func(replica *protocol.Replica) bool {
-		return replica.IsLeaving && !b.isStale(replica) && slices.Contains(b.candidates, b.getNode(replica))
+		return replica.IsLeaving && !b.isStale(replica) && slices.Contains(candidates, b.getNode(replica))
 	})
-	node := b.chooseNode(group, kept)
+	node := b.chooseNodeAmong(candidates, group, kept)
 	switch {
 	case reinstated != nil:
 		reinstated.IsLeaving = false
@@ -148,6 +149,20 @@ func (b *balancer) repair(group *protocol.Group, report *protocol.GroupReport) {
 	if replaced != nil {
 		b.markLeaving(replaced)
 	}
+}
+
+// listRepairCandidates omits the nodes in maintenance, unless a group of kept and one of them outlasts their stop.
+func (b *balancer) listRepairCandidates(kept []*protocol.Replica, report *protocol.GroupReport) []*protocol.Node {
+	remainingCount := 0
+	for _, replica := range kept {
+		if b.isHealthy(replica, report) && !b.getNode(replica).IsInMaintenance() {
+			remainingCount++
+		}
+	}
+	if 2*remainingCount > len(kept)+1 {
+		return b.candidates
+	}
+	return slices.DeleteFunc(slices.Clone(b.candidates), (*protocol.Node).IsInMaintenance)
 }
 
 // chooseReplaced returns the member that most needs a replacement, or nil.
@@ -249,11 +264,17 @@ func (b *balancer) scoreConflicts(node *protocol.Node, replicas []*protocol.Repl
 }
 
 // chooseNode returns the best candidate for a replica beside kept, or nil. A store hosts one replica of a group.
-func (b *balancer) chooseNode(group *protocol.Group, kept []*protocol.Replica) (best *protocol.Node) {
+func (b *balancer) chooseNode(group *protocol.Group, kept []*protocol.Replica) *protocol.Node {
+	return b.chooseNodeAmong(b.candidates, group, kept)
+}
+
+func (b *balancer) chooseNodeAmong(
+	candidates []*protocol.Node, group *protocol.Group, kept []*protocol.Replica,
+) (best *protocol.Node) {
 	var bestCost []int
-	for offset := range b.candidates {
+	for offset := range candidates {
 		// Each group starts at another candidate, so that ties do not put the same nodes together in every group.
-		node := b.candidates[(uint64(offset)+uint64(group.Id))%uint64(len(b.candidates))]
+		node := candidates[(uint64(offset)+uint64(group.Id))%uint64(len(candidates))]
 		if slices.ContainsFunc(group.Replicas, func(replica *protocol.Replica) bool {
 			return replica.NodeID() == node.Id && !b.isStale(replica)
 		}) ||

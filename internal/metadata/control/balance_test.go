@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -346,6 +347,25 @@ func TestDrainSurvivesDeathOfJoiningServer(t *testing.T) {
 	m.runUntilStable()
 	m.requireFullyReplicated()
 	require.Equal(t, stateRemoved, m.Node(1).State)
+}
+
+func TestDrainKeepsAMajorityOutsideMaintenance(t *testing.T) {
+	m := newRaftModel(t, newTestSettings(16), "rack-1", "rack-1", "rack-2", "rack-2", "rack-3")
+	maintainedNodeIDs := []protocol.NodeID{1, 2}
+	m.changeDraft(func(d *draft) {
+		for _, nodeID := range maintainedNodeIDs {
+			getRecord(d.Nodes, nodeID).MaintenanceEndUnixMs = math.MaxInt64
+		}
+	})
+	require.NoError(t, m.drainNode("metadata-05"))
+	m.runUntilStable()
+	require.Equal(t, stateRemoved, m.Node(5).State)
+	for _, nodeID := range maintainedNodeIDs {
+		m.silences[nodeID] = 0
+	}
+	for _, group := range m.Groups() {
+		require.True(t, m.hasQuorum(group.Id), "group %d", group.Id)
+	}
 }
 
 func TestLeavingReplicaStaysUntilTheLeaderHasSeenTheChange(t *testing.T) {
