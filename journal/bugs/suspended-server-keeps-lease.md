@@ -13,6 +13,11 @@ suspended during `recover` could serve old versions, and acknowledge puts that a
 
 **Limit.** A hypervisor can pause all of a guest's clocks. `TestKnownIssuePausedClocksKeepGenerationLease` shows the result, and [the review of the known issues](../known-issues.md#a-pause-of-all-clocks) has the options.
 
+No local rule can end that. A server that resumes has exactly the state of one that polled the witnesses a moment ago and was not paused. If the second answers a read from its own group's confirmation, so does the first.
+Asking the witnesses only while a voter is down does not help: the resumed servers last heard from that voter a moment ago by their clocks, and a restore from a backup replaces all voters, which the test does.
+So every round of reads would have to wait for a quorum of the witnesses. That adds a round trip to each get, sends the rounds of all 256 shards' leaders to the same eight storage servers, and ends reads at once
+when their quorum fails. It is not built.
+
 **Test.** `TestGenerationLeaseEndsDuringSuspension`.
 
 ## Other uses of the monotonic clock, from reading the code
@@ -22,5 +27,5 @@ suspended during `recover` could serve old versions, and acknowledge puts that a
 | Leadership | None. There is no leader lease: a quorum confirms each read. |
 | Read leases, timeouts and retention on a shard | They end later. |
 | A reader's lease renewal | It comes late, so the read can fail. Fragments never change, and are verified. |
-| [Proposal deadlines](slow-link-put-replaces-later-put.md) | A leader that is not deposed meanwhile can accept a late write. That violates their documented assumption. |
+| [Proposal deadlines](slow-link-put-replaces-later-put.md) | None, since they [count it too](suspended-leader-accepts-late-put.md). |
 | [The age of a watch](skip-existing-omits-later-run.md) | `SkipExisting` skips the commits of a suspension inside the call of `Watch`. |

@@ -13,13 +13,13 @@ import (
 )
 
 // The timeout of an RPC counts from its arrival, so a delayed write could enter the log at any later time.
-// A proposal deadline is a time on the server's monotonic clock instead. The sender computes it from a reading
+// A proposal deadline is a time on the server's deadlineClock instead. The sender computes it from a reading
 // that it has received, so any delay of a message only makes it earlier.
 
 const (
 	// maxClockDriftPercent is the most by which a server's monotonic clock may run slower than the sender's.
 	maxClockDriftPercent = 1
-	// maxClockReadingAge bounds the allowance for drift, and how long a suspension of the server's clock matters.
+	// maxClockReadingAge bounds the allowance for drift, and how long a pause of all the server's clocks matters.
 	maxClockReadingAge = time.Minute
 	// minBucketTryTimeout is the time in which a try of a bucket's change must enter the log, unless the previous one
 	// was too slow for that. A cancelled call waits for it.
@@ -30,6 +30,7 @@ const (
 type monotonicClocks struct {
 	id        uint64
 	startTime time.Time
+	ownClock  deadlineClock
 	// readings maps an address to a receivedReading.
 	readings sync.Map
 }
@@ -72,15 +73,21 @@ func (r *Router) DecodeProposalDeadline(encoded *protocol.ClockReading) (time.Ti
 	if encoded == nil {
 		return time.Time{}, nil
 	}
-	clocks := r.monotonicClocks
-	elapsedMs := time.Since(clocks.startTime).Milliseconds()
-	if (encoded.ClockId != clocks.id) || (encoded.ElapsedMs <= elapsedMs) {
+	now := time.Now()
+	return r.monotonicClocks.decodeDeadline(encoded, now, now.Round(0))
+}
+
+// decodeDeadline is DecodeProposalDeadline at now, when the machine's wall clock reads wallTime.
+func (m *monotonicClocks) decodeDeadline(encoded *protocol.ClockReading, now, wallTime time.Time) (time.Time, error) {
+	elapsed := m.ownClock.computeElapsed(now.Sub(m.startTime), wallTime.Sub(m.startTime))
+	elapsedMs := elapsed.Milliseconds()
+	if (encoded.ClockId != m.id) || (encoded.ElapsedMs <= elapsedMs) {
 		refusal := protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"the request's deadline has passed or is on another clock")
-		refusal.ClockReading = &protocol.ClockReading{ClockId: clocks.id, ElapsedMs: elapsedMs}
+		refusal.ClockReading = &protocol.ClockReading{ClockId: m.id, ElapsedMs: elapsedMs}
 		return time.Time{}, refusal
 	}
-	return clocks.startTime.Add(time.Duration(encoded.ElapsedMs) * time.Millisecond), nil
+	return now.Add(time.Duration(encoded.ElapsedMs)*time.Millisecond - elapsed), nil
 }
 
 // UnansweredWrites tracks the writes of a context that may still be in transit.

@@ -164,7 +164,8 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 // rejectLateProposals runs on the goroutine that orders the log, so no later proposal can overtake one that passes.
 func (l *eventLoop) rejectLateProposals(g *group) {
 	g.queuedProposals = slices.DeleteFunc(g.queuedProposals, func(p proposal) bool {
-		isLate := !p.deadline.IsZero() && (time.Until(p.deadline) <= 0)
+		// Round(0) compares by the wall clock, which counts a suspension of the machine.
+		isLate := !p.deadline.IsZero() && (min(time.Until(p.deadline), time.Until(p.deadline.Round(0))) <= 0)
 		if isLate {
 			l.host.completeProposal(p, nil, errDeadlinePassed)
 		}
