@@ -3,8 +3,12 @@ GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$
 
 .PHONY: test-packages test-tools build-race install-clients tools test-known test-devices test-upgrade test-model test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
+# On Linux, a program without cgo needs this flag to detect a closed standard stream. See internal/base/entrypoint.
+ENTRY_FLAG := -E=github.com/curlew-genomics/cpstore/internal/base/entrypoint.enterProgram
+HOST_ENTRY_FLAG = $(if $(filter linux-amd64 linux-arm64,$(shell go env GOOS)-$(shell go env GOARCH)),$(ENTRY_FLAG))
+
 build:
-	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
+	CGO_ENABLED=0 go build -ldflags='$(HOST_ENTRY_FLAG)' -o bin/cpstore ./cmd/cpstore
 
 tools:
 	CGO_ENABLED=0 go build -C tools -o ../bin/ ./...
@@ -18,8 +22,9 @@ PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 dist:
 	for platform in $(PLATFORMS); do \
 		directory=cpstore-$$platform; \
+		case $$platform in linux-*) entry_flag=$(ENTRY_FLAG);; *) entry_flag=;; esac; \
 		rm -rf dist/$$directory && \
-		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -buildvcs=auto -trimpath -ldflags=-s -o dist/$$directory/ ./cmd/cpstore && \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -buildvcs=auto -trimpath -ldflags="-s $$entry_flag" -o dist/$$directory/ ./cmd/cpstore && \
 		cp -r README.md CHANGELOG.md LICENSE deploy docs dist/$$directory && \
 		tar -C dist --owner=0 --group=0 -czf dist/$$directory.tar.gz $$directory || exit 1; \
 	done

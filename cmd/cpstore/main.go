@@ -4,6 +4,7 @@ package main
 import (
 	"os"
 
+	_ "github.com/curlew-genomics/cpstore/internal/base/entrypoint"
 	"github.com/curlew-genomics/cpstore/internal/cli"
 )
 

@@ -13,8 +13,11 @@ the same file, flags and offset. Only `>/dev/null` differs, by its `O_WRONLY`. S
 | `get KEY -`, and every other command | discards its output | It can be repeated, and `DEVNULL` is the usual way to check that an object is readable. |
 | `put --exec`, for its input | passes it to the command | Programs pass `DEVNULL` to keep a command such as `ssh` from reading their own input. |
 
-The last two remain a known issue. A C constructor could see the descriptors before the runtime does, but needs cgo.
-So can an entry point in Go assembly, linked with `-ldflags=-E=SYMBOL`: in a trial program on linux/amd64, its `fcntl` gave `EBADF` for `>&-` and 0 for `1<>/dev/null`.
-That is not built. It needs code for each platform, and a plain `go install` would omit it.
+**Fix of the last two.** Package `entrypoint` runs before the runtime, and opens the root directory read-only in place of a closed input or output. Every read and write of that fails, also in a child and through `/dev/stdout`.
+With cgo, which a plain `go install` uses if it finds a C compiler, it is a constructor. Without, it is an entry point in assembly for amd64 and arm64, which the Makefile selects with `-ldflags=-E`. The arm64 one was run under QEMU.
 
-**Test.** `TestClosedOutputLosesNoCursorPositionAndNoSecret`.
+**What remains.** The table still describes a program that is built with neither, and macOS. The linker has no directive that selects an entry point from the source.
+
+**Cost.** Two system calls at the start.
+
+**Tests.** `TestClosedOutputLosesNoCursorPositionAndNoSecret`, `TestClosedStreamsFailAndTheNullDeviceWorks`.

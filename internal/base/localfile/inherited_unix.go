@@ -25,18 +25,22 @@ func CheckInherited(path string) error {
 }
 
 // MayBeClosedStream reports whether path names a standard stream that may have been closed when the process started.
-// The Go runtime replaces such a stream by /dev/null, opened with O_RDWR. A parent can pass the same.
+// Package entrypoint replaces such a stream by a directory. Where it has no effect, the Go runtime opens /dev/null
+// with O_RDWR. A parent can pass the same.
 func MayBeClosedStream(path string) bool {
 	descriptor, isDescriptor := findOwnDescriptor(path)
 	if !isDescriptor || (int(descriptor) > unix.Stderr) {
 		return false
 	}
+	var stream, nullDevice unix.Stat_t
+	streamErr := unix.Fstat(int(descriptor), &stream)
+	if (streamErr == nil) && (stream.Mode&unix.S_IFMT == unix.S_IFDIR) {
+		return true
+	}
 	flags, err := unix.FcntlInt(descriptor, unix.F_GETFL, 0)
 	if (err != nil) || (flags&unix.O_ACCMODE != unix.O_RDWR) {
 		return false
 	}
-	var stream, nullDevice unix.Stat_t
-	streamErr := unix.Fstat(int(descriptor), &stream)
 	nullErr := unix.Stat(os.DevNull, &nullDevice)
 	isCharacterDevice := (streamErr == nil) && (stream.Mode&unix.S_IFMT == unix.S_IFCHR)
 	return isCharacterDevice && (nullErr == nil) && (stream.Rdev == nullDevice.Rdev)
