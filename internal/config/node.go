@@ -68,6 +68,8 @@ type Server struct {
 	AuditLogDirectory string `toml:"audit_log_directory,omitempty"`
 	// AuditLogSize bounds each stream of the audit log. Zero selects the default.
 	AuditLogSize ByteCount `toml:"audit_log_size,omitempty"`
+	// AcceptEmptiedWitnesses is the operator's statement that a metadata server's directory is no old copy.
+	AcceptEmptiedWitnesses bool `toml:"accept_emptied_witnesses,omitempty"`
 }
 
 // Node is the complete configuration of one node.

@@ -304,6 +304,8 @@ func (n *Node) connect() (err error) {
 		Started: n.started, IsReadOnly: n.isDataReadOnly, PrepareNewDirectory: n.newDirectoryPreparer(),
 		Revision:        n.environment.Revision,
 		IsStorageServer: n.config.Role == config.RoleStorage,
+
+		AcceptsEmptiedWitnesses: n.config.AcceptEmptiedWitnesses,
 	})
 	return err
 }

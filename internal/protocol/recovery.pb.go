@@ -72,9 +72,11 @@ type GetCachedMapResponse struct {
 	// Complete, or unset if the node has none.
 	Map *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	// The node's latest revision, or 0 before revision 3.
-	Revision      uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The metadata stores that have reached this witness so recently that they may have the generation lease.
+	ActiveStoreIds []uint64 `protobuf:"fixed64,4,rep,packed,name=active_store_ids,json=activeStoreIds,proto3" json:"active_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetCachedMapResponse) Reset() {
@@ -126,6 +128,13 @@ func (x *GetCachedMapResponse) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *GetCachedMapResponse) GetActiveStoreIds() []uint64 {
+	if x != nil {
+		return x.ActiveStoreIds
+	}
+	return nil
 }
 
 // BallotState is a witness's durable part in the agreement on recovered maps. See docs/internals/recovery.md.
@@ -1111,11 +1120,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x0erecovery.proto\x12\acpstore\x1a\x11cluster_map.proto\"+\n" +
 	"\rSurveyRequest\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\rR\brevision\"v\n" +
+	"\brevision\x18\x01 \x01(\rR\brevision\"\xa0\x01\n" +
 	"\x14GetCachedMapResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12%\n" +
 	"\x03map\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\rR\brevision\"\xdd\x01\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\x12(\n" +
+	"\x10active_store_ids\x18\x04 \x03(\x06R\x0eactiveStoreIds\"\xdd\x01\n" +
 	"\vBallotState\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12'\n" +

@@ -45,6 +45,11 @@ func (m *GetCachedMapResponse) CloneVT() *GetCachedMapResponse {
 	r.NodeName = m.NodeName
 	r.Map = m.Map.CloneVT()
 	r.Revision = m.Revision
+	if rhs := m.ActiveStoreIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ActiveStoreIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -418,6 +423,15 @@ func (this *GetCachedMapResponse) EqualVT(that *GetCachedMapResponse) bool {
 	}
 	if this.Revision != that.Revision {
 		return false
+	}
+	if len(this.ActiveStoreIds) != len(that.ActiveStoreIds) {
+		return false
+	}
+	for i, vx := range this.ActiveStoreIds {
+		vy := that.ActiveStoreIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1009,6 +1023,15 @@ func (m *GetCachedMapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ActiveStoreIds) > 0 {
+		for iNdEx := len(m.ActiveStoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ActiveStoreIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ActiveStoreIds)*8))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -1981,6 +2004,9 @@ func (m *GetCachedMapResponse) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if len(m.ActiveStoreIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ActiveStoreIds)*8)) + len(m.ActiveStoreIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2524,6 +2550,58 @@ func (m *GetCachedMapResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ActiveStoreIds = append(m.ActiveStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ActiveStoreIds) == 0 {
+					m.ActiveStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ActiveStoreIds = append(m.ActiveStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveStoreIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

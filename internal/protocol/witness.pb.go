@@ -207,7 +207,7 @@ type WitnessResponse struct {
 	Changes *ClusterMap `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	// MERGE_COUNTS: the request's stores before the merge, in its order. READ_WITNESS_STATE: all stores.
 	Counts []*StoreCount `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty"`
-	// The other fields are for READ_WITNESS_STATE only.
+	// The fields up to may_be_old_copy are for READ_WITNESS_STATE only.
 	TermStarts []*TermStarts `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// Where the next page of term starts begins, or 0.
 	NextShardId ShardID `protobuf:"varint,5,opt,name=next_shard_id,json=nextShardId,proto3" json:"next_shard_id,omitempty"`
@@ -217,7 +217,9 @@ type WitnessResponse struct {
 	PromisedBallot uint64 `protobuf:"varint,7,opt,name=promised_ballot,json=promisedBallot,proto3" json:"promised_ballot,omitempty"`
 	DecidedBallot  uint64 `protobuf:"varint,8,opt,name=decided_ballot,json=decidedBallot,proto3" json:"decided_ballot,omitempty"`
 	// As in SavedTermStarts.
-	MayBeOldCopy  bool `protobuf:"varint,9,opt,name=may_be_old_copy,json=mayBeOldCopy,proto3" json:"may_be_old_copy,omitempty"`
+	MayBeOldCopy bool `protobuf:"varint,9,opt,name=may_be_old_copy,json=mayBeOldCopy,proto3" json:"may_be_old_copy,omitempty"`
+	// MERGE_COUNTS of a fence: the node has lost its state, and no transfer has completed it since.
+	MayLackCounts bool `protobuf:"varint,10,opt,name=may_lack_counts,json=mayLackCounts,proto3" json:"may_lack_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *WitnessResponse) GetMayBeOldCopy() bool {
 	return false
 }
 
+func (x *WitnessResponse) GetMayLackCounts() bool {
+	if x != nil {
+		return x.MayLackCounts
+	}
+	return false
+}
+
 // TermStartFile is a storage server's state file with the term starts of all shards.
 type TermStartFile struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -398,7 +407,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x0efirst_shard_id\x18\x05 \x01(\rR\ffirstShardId\x12%\n" +
 	"\x0edecided_ballot\x18\x06 \x01(\x04R\rdecidedBallot\x120\n" +
 	"\x14completed_node_names\x18\a \x03(\tR\x12completedNodeNames\x12\x1b\n" +
-	"\tnode_name\x18\b \x01(\tR\bnodeName\"\x8a\x03\n" +
+	"\tnode_name\x18\b \x01(\tR\bnodeName\"\xb2\x03\n" +
 	"\x0fWitnessResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12-\n" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12+\n" +
@@ -409,7 +418,9 @@ const file_witness_proto_rawDesc = "" +
 	"\x13has_all_term_starts\x18\x06 \x01(\bR\x10hasAllTermStarts\x12'\n" +
 	"\x0fpromised_ballot\x18\a \x01(\x04R\x0epromisedBallot\x12%\n" +
 	"\x0edecided_ballot\x18\b \x01(\x04R\rdecidedBallot\x12%\n" +
-	"\x0fmay_be_old_copy\x18\t \x01(\bR\fmayBeOldCopy\"|\n" +
+	"\x0fmay_be_old_copy\x18\t \x01(\bR\fmayBeOldCopy\x12&\n" +
+	"\x0fmay_lack_counts\x18\n" +
+	" \x01(\bR\rmayLackCounts\"|\n" +
 	"\rTermStartFile\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12+\n" +

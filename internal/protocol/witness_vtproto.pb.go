@@ -92,6 +92,7 @@ func (m *WitnessResponse) CloneVT() *WitnessResponse {
 	r.PromisedBallot = m.PromisedBallot
 	r.DecidedBallot = m.DecidedBallot
 	r.MayBeOldCopy = m.MayBeOldCopy
+	r.MayLackCounts = m.MayLackCounts
 	if rhs := m.Counts; rhs != nil {
 		tmpContainer := make([]*StoreCount, len(rhs))
 		for k, v := range rhs {
@@ -303,6 +304,9 @@ func (this *WitnessResponse) EqualVT(that *WitnessResponse) bool {
 		return false
 	}
 	if this.MayBeOldCopy != that.MayBeOldCopy {
+		return false
+	}
+	if this.MayLackCounts != that.MayLackCounts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -531,6 +535,16 @@ func (m *WitnessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackCounts {
+		i--
+		if m.MayLackCounts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.MayBeOldCopy {
 		i--
@@ -777,6 +791,9 @@ func (m *WitnessResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecidedBallot))
 	}
 	if m.MayBeOldCopy {
+		n += 2
+	}
+	if m.MayLackCounts {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1435,6 +1452,26 @@ func (m *WitnessResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeOldCopy = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

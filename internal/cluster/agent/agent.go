@@ -38,6 +38,9 @@ const (
 
 // Options are the dependencies of an Agent.
 type Options struct {
+	// AcceptsEmptiedWitnesses is witness.Client.AcceptsEmptiedMembers.
+	AcceptsEmptiedWitnesses bool
+
 	FS vfs.FS
 	// Directory is created if it is absent.
 	Directory string
@@ -77,6 +80,7 @@ type Agent struct {
 	witnessClient  *witness.Client
 	recordedCounts *witness.CountFile
 	saveHealth     saveHealth
+	activeStores   activeStores
 	// s3Server is nil except in a gateway.
 	s3Server atomic.Pointer[ConnectionCloser]
 	// clockPolls holds the poll of the peers' clocks that is in progress.
@@ -115,6 +119,7 @@ type Agent struct {
 func Open(options Options) (*Agent, error) {
 	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
 	a := &Agent{options: options, witnessClient: witness.NewClient(options.Router)}
+	a.witnessClient.AcceptsEmptiedMembers = options.AcceptsEmptiedWitnesses
 	a.recordedCounts = witness.NewCountFile(
 		options.FS, options.FS.PathJoin(options.Directory, countFileName), a.isStoreListed,
 	)

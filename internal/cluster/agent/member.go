@@ -65,6 +65,17 @@ func (a *Agent) getWitnessGroupChanges(callerEpoch uint64) *protocol.ClusterMap 
 func (a *Agent) mergeCounts(
 	ctx context.Context, request *protocol.WitnessRequest, response *protocol.WitnessResponse,
 ) (err error) {
+	a.activeStores.recordRequest(request.Counts)
+	// Only the rounds of a fence have no count. The flag precedes the counts, since a transfer may be completing both.
+	if (len(request.Counts) == 1) && (request.Counts[0].Count == 0) {
+		err = a.useTermStarts(ctx, request.GenesisId, func(saved *savedTermStarts) error {
+			response.MayLackCounts = !saved.isComplete
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 	response.Counts, err = a.recordedCounts.RecordCounts(ctx, request.Counts)
 	return err
 }
@@ -111,9 +122,10 @@ func (a *Agent) mergeWitnessState(
 		return err
 	}
 	isCompleted := slices.Contains(request.CompletedNodeNames, a.options.NodeName)
+	countsErr := a.recordedCounts.MergeStores(ctx, request.Counts)
 	return errors.Join(
-		a.recordedCounts.MergeStores(ctx, request.Counts),
-		a.mergeTermStarts(ctx, request.GenesisId, request.TermStarts, isCompleted),
+		countsErr,
+		a.mergeTermStarts(ctx, request.GenesisId, request.TermStarts, isCompleted && (countsErr == nil)),
 		a.mergeDecidedBallot(request.GenesisId, request.DecidedBallot),
 	)
 }

@@ -33,6 +33,10 @@ var errGroupChanged = errors.New("the witness group has changed during the reque
 
 // Client is safe for concurrent use. It depends on neither the control group nor the generation lease.
 type Client struct {
+	// AcceptsEmptiedMembers makes FenceStore succeed although the members may have lost the store's count.
+	// Set it before the first use.
+	AcceptsEmptiedMembers bool
+
 	router *routing.Router
 	// registrations maps the ID of a storage server to its latest registration at an address that the map lacks.
 	registrations sync.Map

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -21,6 +22,11 @@ const (
 
 var errNoGroup = protocol.Errorf(protocol.Code_UNAVAILABLE, "the cluster has no witness group")
 
+// ErrCountUnknown means that the members which have answered may all lack the latest count of a store.
+var ErrCountUnknown = errors.New("too many witnesses have lost their state to show that this server's " +
+	"data_directory is no old copy; start the other metadata servers, or see 'If the quorum is lost' in " +
+	"docs/internals/witnesses.md")
+
 // isFenced reports whether a member in the given state refuses count.
 func isFenced(state *protocol.StoreCount, count uint64) bool {
 	return count>>frameCountBits < state.GetFence()
@@ -34,7 +40,7 @@ func (c *Client) RecordCounts(ctx context.Context, counts map[uint64]uint64) (re
 	for storeID, count := range counts {
 		updates = append(updates, &protocol.StoreCount{StoreId: storeID, Count: count})
 	}
-	previous, err := c.mergeCounts(ctx, clustermap.BasicQuorum, updates...)
+	previous, _, err := c.mergeCounts(ctx, poll{kind: clustermap.BasicQuorum}, updates...)
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +56,7 @@ func (c *Client) RecordCounts(ctx context.Context, counts map[uint64]uint64) (re
 // FenceStore returns a start number of at least minStartNumber that no other call gets, and that is above those of all
 // recorded counts and earlier calls. From then on, RecordCounts refuses the store's counts with a lower start number.
 // recordedCount is at least every count that it has not refused. Without a group, FenceStore returns minStartNumber.
+// It fails with ErrCountUnknown if the store has had a start number, and emptied members may hide its count.
 //
 // The number is reserved on a quorum before any member gets it as a fence. So an interrupted call leaves no fence that
 // would refuse the counts of the next one.
@@ -59,8 +66,14 @@ func (c *Client) FenceStore(
 	if !c.router.View().HasWitnessGroup() {
 		return minStartNumber, 0, nil
 	}
+	var gracePeriod time.Duration
 	for retryIndex := 0; ; retryIndex++ {
-		startNumber, recordedCount, err = c.tryFence(ctx, storeID, minStartNumber)
+		startNumber, recordedCount, err = c.tryFence(ctx, storeID, minStartNumber, gracePeriod)
+		if errors.Is(err, ErrCountUnknown) && (gracePeriod == 0) {
+			// The members outside the fastest quorum may be complete.
+			gracePeriod = transferGracePeriod
+			continue
+		}
 		if !errors.Is(err, errStartNumberTaken) {
 			return startNumber, recordedCount, err
 		}
@@ -72,10 +85,10 @@ func (c *Client) FenceStore(
 var errStartNumberTaken = errors.New("another caller has taken the start number")
 
 func (c *Client) tryFence(
-	ctx context.Context, storeID, minStartNumber uint64,
+	ctx context.Context, storeID, minStartNumber uint64, gracePeriod time.Duration,
 ) (startNumber, recordedCount uint64, err error) {
 	// The first round changes nothing, so calls without a quorum use up no numbers.
-	previous, err := c.mergeCounts(ctx, clustermap.MajorityQuorum, &protocol.StoreCount{StoreId: storeID})
+	previous, err := c.runFenceRound(ctx, &protocol.StoreCount{StoreId: storeID}, minStartNumber, gracePeriod)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -85,7 +98,7 @@ func (c *Client) tryFence(
 			storeID, startNumber, maxStartNumber)
 	}
 	update := &protocol.StoreCount{StoreId: storeID, ReservedStartNumber: startNumber}
-	previous, err = c.mergeCounts(ctx, clustermap.MajorityQuorum, update)
+	previous, err = c.runFenceRound(ctx, update, minStartNumber, gracePeriod)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -93,7 +106,7 @@ func (c *Client) tryFence(
 		return 0, 0, errStartNumberTaken
 	}
 	update.Fence = startNumber
-	previous, err = c.mergeCounts(ctx, clustermap.MajorityQuorum, update)
+	previous, err = c.runFenceRound(ctx, update, minStartNumber, gracePeriod)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -103,40 +116,63 @@ func (c *Client) tryFence(
 	return startNumber, previous[0].Count, nil
 }
 
+// runFenceRound is mergeCounts for one round of FenceStore.
+func (c *Client) runFenceRound(
+	ctx context.Context, update *protocol.StoreCount, minStartNumber uint64, gracePeriod time.Duration,
+) ([]*protocol.StoreCount, error) {
+	// No count is recorded before a store's first start number.
+	requiresCount := (minStartNumber > 1) && !c.AcceptsEmptiedMembers
+	round := poll{kind: clustermap.MajorityQuorum, gracePeriod: gracePeriod}
+	previous, mayHideCount, err := c.mergeCounts(ctx, round, update)
+	if (err != nil) || !requiresCount {
+		return previous, err
+	}
+	// A transfer completes the members once the map records their loss, which lasts until every replica has caught up.
+	isForgotten := c.router.View().GetWitnessGroup().GetHasLostTermStarts() &&
+		(getUsedStartNumber(previous[0]) < minStartNumber-1)
+	if mayHideCount || isForgotten {
+		return nil, ErrCountUnknown
+	}
+	return previous, nil
+}
+
 func getUsedStartNumber(state *protocol.StoreCount) uint64 {
 	return max(state.Fence, state.Count>>frameCountBits)
 }
 
 // mergeCounts sends updates to a quorum. For each, it returns the merge of those members' previous states.
+// p supplies the kind and the grace period. mayHideCount means that the silent and the emptied members are a quorum.
 func (c *Client) mergeCounts(
-	ctx context.Context, kind clustermap.QuorumKind, updates ...*protocol.StoreCount,
-) ([]*protocol.StoreCount, error) {
+	ctx context.Context, p poll, updates ...*protocol.StoreCount,
+) (previous []*protocol.StoreCount, mayHideCount bool, err error) {
 	var responses map[protocol.NodeID]*protocol.WitnessResponse
-	err := c.retryOnGroupChange(func(view *clustermap.View) (err error) {
+	err = c.retryOnGroupChange(func(view *clustermap.View) (err error) {
 		if !view.HasWitnessGroup() {
 			return errNoGroup
 		}
 		request := newRequest(view)
 		request.Counts = updates
-		responses, err = runPoll[protocol.WitnessResponse](ctx, c, poll{
-			view: view, kind: kind, method: protocol.Method_MERGE_COUNTS, message: request,
-		})
+		p.view, p.method, p.message = view, protocol.Method_MERGE_COUNTS, request
+		responses, err = runPoll[protocol.WitnessResponse](ctx, c, p)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	previous := make([]*protocol.StoreCount, len(updates))
+	mayHideCount = p.view.GetOldestWitnessSet().IsQuorum(clustermap.BasicQuorum, func(nodeID protocol.NodeID) bool {
+		return (responses[nodeID] == nil) || responses[nodeID].MayLackCounts
+	})
+	previous = make([]*protocol.StoreCount, len(updates))
 	for _, response := range responses {
 		if len(response.Counts) != len(updates) {
-			return nil, fmt.Errorf("witness %q returned %d counts, expected %d",
+			return nil, false, fmt.Errorf("witness %q returned %d counts, expected %d",
 				response.NodeName, len(response.Counts), len(updates))
 		}
 		for index, state := range response.Counts {
 			previous[index] = mergeStoreCounts(previous[index], state)
 		}
 	}
-	return previous, nil
+	return previous, mayHideCount, nil
 }
 
 // mergeStoreCounts returns a new message with the higher value of each field. saved may be nil.

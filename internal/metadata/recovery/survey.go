@@ -67,6 +67,8 @@ type survey struct {
 	replicas map[protocol.GroupID][]replica
 	// damagedReplicas holds, by group ID, the replicas that have log entries but no rows.
 	damagedReplicas map[protocol.GroupID][]replica
+	// activeStoreIDs holds the metadata stores that have recently reached a witness.
+	activeStoreIDs []uint64
 	// lastFailure is the error of a node that did not answer.
 	lastFailure error
 	// releaseError is nil or wraps errOldRelease.
@@ -239,6 +241,7 @@ func (s *survey) addAnswer(answer nodeAnswer, hasBackup bool) error {
 	if !isForeign && (clusterMap.GetEpoch() > s.latestCachedMap.GetEpoch()) {
 		s.latestCachedMap = clusterMap
 	}
+	s.activeStoreIDs = append(s.activeStoreIDs, answer.cached.ActiveStoreIds...)
 	var waitingView *clustermap.View
 	if !isForeign && (clusterMap != nil) && answer.replicas.GetIsEnrolled() && (answer.replicas.AppliedEpoch == 0) {
 		waitingView = clustermap.New(clusterMap)
@@ -437,6 +440,30 @@ func (s *survey) checkLostGroups() error {
 		if hasLeader {
 			return fmt.Errorf("group %d has a leader, although too few of its replicas answer", group.Id)
 		}
+		activeNames := s.listActiveSilentServers(group)
+		if s.isMajorityOn(group, activeNames) {
+			return fmt.Errorf("metadata servers %q do not answer, but still reach the witnesses, and so may acknowledge "+
+				"writes that a recovery would lose; stop them, or run the command on a machine that reaches them",
+				activeNames)
+		}
 	}
 	return nil
+}
+
+// listActiveSilentServers returns the servers of group's replicas that have not answered, but reach a witness.
+func (s *survey) listActiveSilentServers(group *protocol.Group) (names []string) {
+	for _, member := range group.Replicas {
+		name := s.view.Node(member.NodeID()).GetName()
+		if slices.Contains(s.activeStoreIDs, member.StoreId) && !s.hasAnswered(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// isMajorityOn reports whether the named servers can be a majority of group's voters. During a change of members,
+// the map does not show whether those include the new replicas or the leaving ones, so it assumes the smaller count.
+func (s *survey) isMajorityOn(group *protocol.Group, names []string) bool {
+	voterCount := min(len(group.Replicas), int(s.view.Settings().ReplicaCount))
+	return 2*len(names) > voterCount
 }

@@ -1,0 +1,62 @@
+package metadata_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+// restartWithEmptiedWitnesses commits the key "latest" on the first two metadata servers, and stops every server.
+// It empties the storage servers, and starts all but the second metadata server. prepareRestart runs before the
+// commit, and its result before the start.
+func (f *fixture) restartWithEmptiedWitnesses(prepareRestart func(first *simcluster.Node) func()) {
+	nodes := f.listMetadataNodes()
+	time.Sleep(30 * time.Second)
+	nodes[2].PowerOff()
+	time.Sleep(5 * time.Second)
+	startFirst := prepareRestart(nodes[0])
+	f.putObject("latest", 100)
+	powerOffNodes(nodes[:2])
+	powerOffNodes(f.ListNodes(config.RoleStorage))
+	f.emptyNodes(f.ListNodes(config.RoleStorage)...)
+	startFirst()
+	f.startNodes(nodes[2])
+}
+
+func (f *fixture) statLatestKey(timeout time.Duration) error {
+	_, err := f.NewClient("reader").Stat(f.newContext(timeout), bucketName, "latest")
+	return err
+}
+
+func TestEmptiedWitnessesPassNoOldDisk(t *testing.T) {
+	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
+		f.restartWithEmptiedWitnesses(func(first *simcluster.Node) func() { return f.prepareRollback(first) })
+		require.ErrorIs(t, f.statLatestKey(time.Minute), client.ErrUnavailable)
+
+		f.startNodes(f.listMetadataNodes()[1])
+		time.Sleep(time.Minute)
+		f.requireContents()
+	})
+}
+
+func TestOperatorAcceptsEmptiedWitnesses(t *testing.T) {
+	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
+		f.restartWithEmptiedWitnesses(func(first *simcluster.Node) func() {
+			return func() { f.startNodes(first) }
+		})
+		require.ErrorIs(t, f.statLatestKey(time.Minute), client.ErrUnavailable)
+
+		for _, index := range []int{0, 2} {
+			node := f.listMetadataNodes()[index]
+			node.Kill()
+			node.Config.AcceptEmptiedWitnesses = true
+			f.startNodes(node)
+		}
+		require.NoError(t, f.statLatestKey(time.Minute))
+	})
+}
