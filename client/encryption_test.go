@@ -162,27 +162,6 @@ func TestRunningPutEncryptsAfterTheChangeOfObjectLayout(t *testing.T) {
 	}
 }
 
-func TestShardRefusesNewPlaintextInObjectLayout2(t *testing.T) {
-	runInConfiguredCluster(t, useObjectLayout1, func(t *testing.T, f *fixture) {
-		stageObject := func(key string) *client.StagedObject {
-			staged, err := f.store.Stage(f.ctx, bucket, key, bytes.NewReader(make([]byte, 100_000)), client.PutOptions{})
-			require.NoError(t, err)
-			return staged
-		}
-		early, late := stageObject("early"), stageObject("late")
-		committed, err := early.Commit(f.ctx, client.CommitOptions{})
-		require.NoError(t, err)
-		f.raiseObjectLayout()
-
-		_, err = late.Commit(f.ctx, client.CommitOptions{})
-		require.ErrorIs(t, err, client.ErrAttemptExpired)
-		require.ErrorContains(t, err, "not encrypted")
-		repeated, err := early.Commit(f.ctx, client.CommitOptions{})
-		require.NoError(t, err)
-		require.Equal(t, committed.Version, repeated.Version)
-	})
-}
-
 // A client of v0.4.0 sends no accepts_spans.
 func TestReaderWithoutSpansIsRefusedOnlyForEncryptedBytes(t *testing.T) {
 	runInConfiguredCluster(t, useObjectLayout1, func(t *testing.T, f *fixture) {

@@ -27,6 +27,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Clocks and the ID horizon
 
+- [After a suspension, a leader accepted a put past its deadline](suspended-leader-accepts-late-put.md)
 - [A step of a client's clock made its next writes fail](client-clock-step-refuses-writes.md)
 - [Wrong clocks expired new objects for good](clock-jump-expires-objects.md)
 - [Clocks that are ahead together leave shards read-only (open)](clock-jump-makes-shards-read-only.md)
@@ -203,6 +204,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Old metadata disks and lost commits
 
+- [Emptied witnesses let an old metadata disk pass its check](emptied-witnesses-pass-old-disk.md)
 - [A replica that differed from all others kept leading](diverged-leader-keeps-serving.md)
 - [A server of an empty cluster voted in the original groups](empty-cluster-server-votes.md)
 - [The recovery of lost commits put objects into another bucket](lost-commit-recovery-mixes-buckets.md)
@@ -224,6 +226,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Generations and their leases
 
+- [`recover` replaced a majority that was still acknowledging puts](recover-replaces-live-majority.md)
 - [A leader without the generation lease kept its shards](leader-without-lease-keeps-shards.md)
 - [A gateway read from and wrote to an empty cluster](gateway-uses-empty-cluster.md)
 - [A replaced generation served after a partition healed](healed-partition-serves-old-generation.md)
@@ -323,6 +326,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Health, maintenance and repair
 
+- [A drain moved replicas onto servers in maintenance](drain-moves-replicas-into-maintenance.md)
 - [The control leader's own faults marked healthy servers as lost](one-view-marks-servers-down.md)
 - [Repair retried a full disk for ever](repair-retries-full-disk.md)
 - [The health check passed before a restored disk was audited](check-passes-on-old-disk.md)
@@ -371,6 +375,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Bucket changes and settings
 
+- [A put during a change of the coding got a stripe of neither coding](upload-across-coding-change.md)
 - [An applied change of a bucket was reported as refused](applied-bucket-change-reported-as-refused.md)
 - [An SDK's retry undid a later change of a bucket](bucket-retry-applied-twice.md)
 - [Commands exited with 130 although their change took effect](bucket-update-commits-with-exit-130.md)
@@ -384,6 +389,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Zones and racks
 
+- [A late commit ended the survival of a zone that `status` had promised](zone-survival-omits-staged-put.md)
 - [One stall of a distant zone concentrated all later stripes](distant-zone-stays-silent.md)
 - [Status overstated the survival of a rack that was changing its zone](rack-in-two-zones.md)
 - [A change of the replica count did not survive the loss of a zone](replica-count-passes-through-four.md)

@@ -442,9 +442,9 @@ func (s *survey) checkLostGroups() error {
 		}
 		activeNames := s.listActiveSilentServers(group)
 		if s.isMajorityOn(group, activeNames) {
-			return fmt.Errorf("metadata servers %q do not answer, but still reach the witnesses, and so may acknowledge "+
-				"writes that a recovery would lose; stop them, or run the command on a machine that reaches them",
-				activeNames)
+			return fmt.Errorf("metadata servers %q do not answer, but still reach the witnesses, and so may "+
+				"acknowledge writes that a recovery would lose; stop them, or run the command on a machine that "+
+				"reaches them", activeNames)
 		}
 	}
 	return nil
