@@ -109,8 +109,8 @@ Three more aborts cover the writers that this rule missed:
 | A sweep, after its delete | Those of the key | A replacement that can still complete has confirmed the object before the delete. This only narrows the interval, which MinIO opens by accepting `If-Match` on an absent key. |
 | A manifest's writer, after creating its upload and looking up the target and then the source | Those of each file that has the listed content, but is no copy of the source's current version. It then looks those files up again. | Let a replacement P be in transit for a file whose copy was current. If P confirmed an earlier copy, the writer of the current one has aborted it. Otherwise P read the source after this lookup, and so aborts the manifest's upload or finds the manifest. For any other file, P is aborted, or has completed before the second lookup, or creates its upload later and so finds the manifest's. |
 
-The stamp that a process remembers for its own creation can only have an earlier version than the stored one, which adds an abort. A refused abort is ignored in the first and the last row: a create grant
-cannot abort another key's upload, and starts no replacement. So those two rows assume that the processes of a mirror have equal grants.
+The stamp that a process remembers for its own creation can only have an earlier version than the stored one, which adds an abort. A refused abort is ignored in the first row: a create grant
+cannot abort another key's upload, and starts no replacement. So that row assumes that the processes of a mirror have equal grants. In the last row, a refusal fails the manifest until that upload has ended.
 
 They cost one more request for each creation with an upload and for each delete, and one batched lookup at the source for each 4,096 files of a run. None depends on the number of servers. Their effect on the rates below was not measured.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/mirror"
 )
 
@@ -216,6 +217,28 @@ func TestLateOverwriteChangesNoFileOfRun(t *testing.T) {
 			require.Contains(t, target.listKeys(), "42/manifest.json")
 		})
 		target.requireText("42/a", "1")
+	})
+}
+
+func TestManifestWaitsForOverwriteThatItMayNotAbort(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("42/a", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		source.putText("42/a", "2")
+		p := newPause()
+		target.pauseRequests(map[string]*pause{"POST /runs/42/a?uploadId": p})
+		var err error
+		var keys []string
+		runPausedMirror(source, target, mirror.Options{}, p, func() {
+			source.putText("42/a", "1")
+			source.publishInPlace("42")
+			target.useGrants(admin.Grant{CanRead: true, CanCreate: true})
+			_, err = catchUp(source, target, mirror.Options{})
+			keys = target.listKeys()
+		})
+		require.Equal(t, []string{"42/a"}, keys)
+		require.ErrorContains(t, err, "1 keys are not mirrored")
 	})
 }
 

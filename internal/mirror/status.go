@@ -130,7 +130,9 @@ func (s *status) recordSweepProblems(problems []runs.RunProblem) {
 		s.logger.Warn("obsolete copies are kept", "count", len(problems), "key", problems[0].Path,
 			"error", problems[0].Err)
 	}
-	s.sweepProblems = problems
+	// Both passes of a sweep may have met a key.
+	slices.SortStableFunc(problems, func(a, b runs.RunProblem) int { return cmp.Compare(a.Path, b.Path) })
+	s.sweepProblems = slices.CompactFunc(problems, func(a, b runs.RunProblem) bool { return a.Path == b.Path })
 }
 
 // recordResults adds or removes the problem of each item.

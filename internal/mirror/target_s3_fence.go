@@ -198,7 +198,7 @@ func (t *s3Target) fenceManifest(
 
 func (t *s3Target) abortReplacements(ctx context.Context, keys []string) error {
 	return t.forEachRequest(ctx, len(keys), func(ctx context.Context, index int) error {
-		return t.abortReplacement(ctx, keys[index], nil)
+		return t.abortUploads(ctx, keys[index], nil)
 	})
 }
 

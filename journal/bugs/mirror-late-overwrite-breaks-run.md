@@ -10,4 +10,6 @@ had committed the manifest. The run then had B, and each later mirror reported a
 That left the run broken meanwhile, and for good if B was immutable. So the manifest's writer now also aborts the uploads of each file whose copy is not of the source's current version.
 [The journal](../mirror.md#uploads-as-the-intents-of-s3) has the argument and the cost.
 
-**Tests.** `TestLateOverwriteChangesNoFileOfRun`, `TestManifestFollowsNoOverwriteThatPrecedesItsAbort` and `TestComparisonRepairsFileOfRun`.
+A model that read that fix found one gap: the writer ignored a refused abort, so a process with a create grant still committed beside another's overwrite. It now reports the manifest, and tries again.
+
+**Tests.** `TestManifestWaitsForOverwriteThatItMayNotAbort`, `TestLateOverwriteChangesNoFileOfRun`, `TestManifestFollowsNoOverwriteThatPrecedesItsAbort` and `TestComparisonRepairsFileOfRun`.
