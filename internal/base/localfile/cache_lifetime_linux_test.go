@@ -28,7 +28,8 @@ func TestCacheLifetimeFollowsTheMountAndItsDaemon(t *testing.T) {
 		{"fuse.rclone remote: rw", "rclone mount remote: /mnt/other --dir-cache-time 0", 301 * time.Second},
 	} {
 		program, _, _ := strings.Cut(test.commandLine, " ")
-		mounts := "20 1 254:0 / / rw - ext4 /dev/vda rw\n21 20 0:50 / /mnt/share rw shared:1 - " + test.superblock + "\n"
+		mounts := "20 1 254:0 / / rw - ext4 /dev/vda rw\n" +
+			"21 20 0:50 / /mnt/share rw shared:1 - " + test.superblock + "\n"
 		processes := fstest.MapFS{
 			"self/mountinfo": {Data: []byte(mounts)},
 			"7/comm":         {Data: []byte(program + "\n")},
