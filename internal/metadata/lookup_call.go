@@ -137,7 +137,7 @@ func (c *lookupCall) allowsProvisionalRead() bool {
 }
 
 func (c *lookupCall) confirmLeadership() {
-	endWait := c.server.shards.monitorShards(c.call, c.shard.id)
+	endWait := c.server.shards.monitorShards(c.server.host, c.call, c.shard.id)
 	c.server.host.ConfirmRowRead(c.shard.id, func(err error) {
 		endWait(err)
 		c.readRows(err)

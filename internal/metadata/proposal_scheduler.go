@@ -23,7 +23,7 @@ type proposalScheduler struct {
 // scheduleRequest does not block. It answers call once request has been applied or refused.
 func (s *proposalScheduler) scheduleRequest(call *rpc.Call, request *protocol.ProposeRequest) {
 	shards := s.proposer.shards
-	endWait := shards.monitorShards(call, request.ShardId)
+	endWait := shards.monitorShards(s.proposer.host, call, request.ShardId)
 	answer := func(result *protocol.CommandResult, err error) {
 		if err == nil {
 			shards[request.ShardId].recordProgress()

@@ -69,7 +69,7 @@ type shardScan struct {
 func (s *Server) confirmScanShards(ctx context.Context, call *rpc.Call, shardIDs []protocol.ShardID) (
 	reads []shardRead, redirects []*protocol.Redirect, err error,
 ) {
-	endWait := s.shards.monitorShards(call, shardIDs...)
+	endWait := s.shards.monitorShards(s.host, call, shardIDs...)
 	defer endWait(nil)
 	return s.confirmShards(ctx, shardIDs)
 }

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// A request that waits for a shard's log makes progress while other proposals to that shard succeed. A shard that has
-// no quorum, or whose proposals all time out, reports none. See docs/internals/scan-queues.md.
+// A request that waits for a shard's log makes progress while other proposals to that shard succeed, or its entries
+// wait for working appliers. A shard without a quorum, or on a hung disk, has none. See docs/internals/scan-queues.md.
 
 var progressOrigin = time.Now()
 
@@ -25,13 +26,17 @@ func (state *shardState) hasProgress() bool {
 
 // monitorShards reports the progress of any of shardIDs to call, until endWait receives the result of a wait for their
 // logs. A refusal for overload gets a report too.
-func (l shardList) monitorShards(call *rpc.Call, shardIDs ...protocol.ShardID) (endWait func(error)) {
+func (l shardList) monitorShards(
+	host *multiraft.Host, call *rpc.Call, shardIDs ...protocol.ShardID,
+) (endWait func(error)) {
 	if !call.AcceptsProgress() || (l.checkShardIDs(shardIDs...) != nil) {
 		return func(error) {}
 	}
 	monitoredIDs := slices.Clone(shardIDs)
 	hasProgress := func() bool {
-		return slices.ContainsFunc(monitoredIDs, func(id protocol.ShardID) bool { return l[id].hasProgress() })
+		return slices.ContainsFunc(monitoredIDs, func(shardID protocol.ShardID) bool {
+			return l[shardID].hasProgress() || host.HasApplyProgress(shardID)
+		})
 	}
 	stop := call.MonitorProgress(admission.ProgressInterval, hasProgress)
 	return func(err error) {

@@ -144,6 +144,7 @@ func (a *applier) processBatch(queue *applyQueue) {
 	}
 	for _, task := range a.tasks {
 		h.abandonTask(task, "the Raft host stopped")
+		task.group.applyStartTick.Store(0)
 		task.group.applying.Done()
 	}
 }
@@ -159,6 +160,7 @@ func (a *applier) fillBatch(queue *applyQueue, batch *pebble.Batch) error {
 			return errStopped
 		}
 		for _, task := range a.tasks[appliedCount:] {
+			task.group.applyStartTick.CompareAndSwap(0, max(a.host.tickCount.Load(), 1))
 			err := a.applyEntries(batch, task)
 			if err != nil {
 				return err
@@ -229,6 +231,7 @@ func (a *applier) deliverResults(tasks []*applyTask) {
 		isUrgent = isUrgent || task.isUrgent
 		entryCount += len(task.entries)
 	}
+	h.applyEndTick.Store(h.tickCount.Load())
 	h.metrics.applySeconds.Observe(time.Since(tasks[0].dispatchTime).Seconds())
 	h.metrics.appliedEntries.Add(float64(entryCount))
 	// Unless something waits for them, the loop collects the tasks when it next wakes.

@@ -37,3 +37,72 @@ func TestLeaderThatAppliesSlowlyRefusesProposalsBeforeTheyTimeOut(t *testing.T) 
 		require.Greater(t, appliedCount.Load(), int64(burstCount*burstSize/2))
 	})
 }
+
+func TestRequestsBehindAMovingApplyBacklogDoNotTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Each entry takes a second, so the last one waits for twice the timeout.
+		const groupID, entryCount = 0, 20
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(1)
+		c.setApplyDuration(1, groupID, time.Second)
+		leader := c.getHost(1)
+		results := make(chan error, entryCount)
+		for range entryCount {
+			// One such entry fills a batch.
+			leader.Propose(groupID, make([]byte, maxBatchCost*entryBytesPerCost), func(_ any, err error) {
+				results <- err
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.True(t, leader.HasApplyProgress(groupID))
+		for range entryCount {
+			require.NoError(t, <-results)
+		}
+		time.Sleep(time.Second)
+		require.False(t, leader.HasApplyProgress(groupID))
+	})
+}
+
+func TestRequestsBehindTheEntriesOfOtherGroupsDoNotTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// With the highest number of appliers, the last group waits for 12 s.
+		const groupCount, applyDuration = 24, 4 * time.Second
+		c := startCluster(t, 3, 3, groupCount)
+		c.moveLeaders(1)
+		leader := c.getHost(1)
+		results := make(chan error, 2*groupCount)
+		for groupID := range protocol.GroupID(groupCount) {
+			c.setApplyDuration(1, groupID, applyDuration)
+			leader.Propose(groupID, []byte("slow"), func(_ any, err error) { results <- err })
+			time.Sleep(10 * networkDelay)
+			leader.ConfirmRead(groupID, func(err error) { results <- err })
+		}
+		for range 2 * groupCount {
+			require.NoError(t, <-results)
+		}
+	})
+}
+
+func TestRequestsBehindAStuckEntryTimeOutWhileOtherGroupsApply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stuckGroupID, otherGroupID, timeout = 0, 1, requestTimeoutTicks * tickInterval
+		c := startCluster(t, 3, 3, 2)
+		c.moveLeaders(1)
+		c.setApplyDuration(1, stuckGroupID, 2*timeout)
+		leader := c.getHost(1)
+		results := make(chan error, 2)
+		leader.Propose(stuckGroupID, []byte("stuck"), func(_ any, err error) { results <- err })
+		time.Sleep(100 * time.Millisecond)
+		c.setApplyDuration(1, stuckGroupID, 0)
+		leader.ConfirmRead(stuckGroupID, func(err error) { results <- err })
+		for range timeout/time.Second + 1 {
+			require.NoError(t, c.propose(leader, otherGroupID, 0))
+			time.Sleep(time.Second)
+		}
+		require.False(t, leader.HasApplyProgress(stuckGroupID))
+		require.Len(t, results, 2)
+		require.Error(t, <-results)
+		require.Error(t, <-results)
+		time.Sleep(timeout)
+	})
+}

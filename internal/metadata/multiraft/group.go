@@ -38,6 +38,10 @@ type group struct {
 	queued        queuedTasks    // guarded by applyQueue.mutex
 	redirects     heldRedirects
 	comparison    groupComparison
+	// applyStartTick is when an applier began the group's part of its present batch, or 0.
+	applyStartTick atomic.Int64
+	// hasApplyProgress is the latest result of updateApplyProgress.
+	hasApplyProgress atomic.Bool
 	// isInMinority is set once this replica has differed from an agreeing majority. It then must not lead.
 	isInMinority atomic.Bool
 	// hasLostCommits is set once other replicas have committed entries in place of this one's.

@@ -36,6 +36,8 @@ type Host struct {
 	nodeID    atomic.Uint32 // 0 until Start
 	syncCount atomic.Uint64
 	tickCount atomic.Int64
+	// applyEndTick is tickCount at the end of the latest batch of any applier.
+	applyEndTick atomic.Int64
 	// catchUpEndTick ends IsCatchingUp.
 	catchUpEndTick atomic.Int64
 	// syncNanoseconds is a moving average over the log writes.

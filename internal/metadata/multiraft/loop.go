@@ -440,7 +440,10 @@ func (l *eventLoop) tick() {
 				g.node.Tick()
 			}
 			l.markDirty(g)
-			l.expireProposals(g)
+			hasApplyProgress := l.updateApplyProgress(g)
+			if !hasApplyProgress {
+				l.expireProposals(g)
+			}
 		}
 		l.exchangeChecksums(g)
 		l.recordCommitIndex(g)

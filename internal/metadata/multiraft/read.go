@@ -248,7 +248,7 @@ func (r *readTracker) tick(tickCount int64) {
 	r.retryRounds(tickCount)
 	for g := range r.applyingGroups {
 		r.completeConfirmedLocked(g, errReadTimeout, func(batch *readBatch) bool {
-			return tickCount-batch.tick > requestTimeoutTicks
+			return (tickCount-batch.tick > requestTimeoutTicks) && !g.hasApplyProgress.Load()
 		})
 	}
 	r.unlockAndDeliver(false)
