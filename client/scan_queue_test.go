@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -227,5 +228,29 @@ func TestQueuedListingOutlastsASilenceAndEndsWithItsCaller(t *testing.T) {
 		require.ErrorIs(t, err, context.Canceled)
 		time.Sleep(time.Second)
 		require.Zero(t, runningCount.Load(), "the server still runs the cancelled request")
+	})
+}
+
+func TestQueryOfOneShardOutlastsSeveralLeadershipMoves(t *testing.T) {
+	runWithScanDelays(t, 1, protocol.Revision5, func(t *testing.T, f *scanFixture) {
+		upload, err := f.store.GetObjectClient().OpenRunUpload(f.ctx, bucket, "run/")
+		require.NoError(t, err)
+		var moveCount atomic.Int64
+		f.setDelay(func(leader string, yield func() error) error {
+			if moveCount.Add(1) > 2 {
+				return nil
+			}
+			for _, server := range f.ListNodes(config.RoleMetadata) {
+				f.Network.Block(server.Config.Name, leader)
+				f.Network.Block(leader, server.Config.Name)
+			}
+			err := runSlices(2*time.Second, yield)
+			f.Network.Heal()
+			return cmp.Or(err, runSlices(scanTestTimeout, yield))
+		})
+		mayDelete, err := upload.MayDelete(f.ctx, "run/manifest.json")
+		require.NoError(t, err)
+		require.True(t, mayDelete)
+		require.EqualValues(t, 3, moveCount.Load())
 	})
 }

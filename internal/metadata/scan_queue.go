@@ -88,7 +88,7 @@ func (s *Server) runShardScan(ctx context.Context, call *rpc.Call, class *admiss
 				yieldErr = yield()
 				return yieldErr
 			}
-			if s.options.DelayScan != nil {
+			if (s.options.DelayScan != nil) && (len(scan.reads) > 0) {
 				err = s.options.DelayScan(recordYield)
 			}
 			if err == nil {

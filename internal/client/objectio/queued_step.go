@@ -11,6 +11,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
+// saturationCodes are the failures that load alone causes: a refusal, a moved leadership and a lost connection.
+var saturationCodes = []protocol.Code{
+	protocol.Code_OVERLOADED, protocol.Code_NOT_LEADER, protocol.Code_OUTCOME_UNKNOWN,
+}
+
 // sendFunction sends a request to one metadata server, and waits for its response.
 type sendFunction func(method protocol.Method, request, response rpc.Message) error
 
@@ -43,8 +48,17 @@ func (c *Client) queryQueuedShard(
 ) error {
 	return c.queryShards(ctx, bucketID, []protocol.ShardID{shardID},
 		func(send sendFunction, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
-			return nil, send(method, request, response)
+			return convertNotLeader(shardID, send(method, request, response))
 		})
+}
+
+// convertNotLeader returns the NOT_LEADER of a request for one shard as a redirect, and any other err unchanged.
+func convertNotLeader(shardID protocol.ShardID, err error) ([]*protocol.Redirect, error) {
+	refusal, _ := errors.AsType[*protocol.Error](err)
+	if refusal.GetCode() != protocol.Code_NOT_LEADER {
+		return nil, err
+	}
+	return []*protocol.Redirect{{ShardId: shardID, LeaderNodeId: refusal.LeaderNodeId}}, nil
 }
 
 // queuedStep is the state of one Client.runQueuedStep.
@@ -102,7 +116,6 @@ func (s *queuedStep) sendRequest(ctx context.Context, address string, request rp
 		s.client.limiter.RecordProgress(ctx)
 	}
 	_, err := s.client.router.Pool().Call(ctx, address, request)
-	code := protocol.GetCode(err)
 	listing, _ := request.Response.(*protocol.ListObjectsResponse)
 	switch {
 	case err == nil:
@@ -112,7 +125,7 @@ func (s *queuedStep) sendRequest(ctx context.Context, address string, request rp
 		}
 	case errors.Is(err, context.Canceled) && s.timeout.hasExpired():
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "%s reported no progress for %s", address, s.client.timeout)
-	case hasReports.Load() && (code != protocol.Code_OVERLOADED) && (code != protocol.Code_OUTCOME_UNKNOWN):
+	case hasReports.Load() && !slices.Contains(saturationCodes, protocol.GetCode(err)):
 		s.timeout.recordFailure()
 	}
 	return err

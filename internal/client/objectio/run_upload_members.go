@@ -100,7 +100,7 @@ func (l *memberListing) fetchSinglePage(send sendFunction, shardIDs []protocol.S
 			IsTruncated: response.IsTruncated,
 		})
 	}
-	return nil, err
+	return convertNotLeader(request.ShardId, err)
 }
 
 func (l *memberListing) getAfterKey(shardID protocol.ShardID) string {

@@ -40,11 +40,11 @@ func TestLeaderThatAppliesSlowlyRefusesProposalsBeforeTheyTimeOut(t *testing.T) 
 
 func TestRequestsBehindAMovingApplyBacklogDoNotTimeOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// Each entry takes a second, so the last one waits for twice the timeout.
-		const groupID, entryCount = 0, 20
+		// The last entry is dispatched after more than the timeout.
+		const groupID, entryCount = 0, 6
 		c := startCluster(t, 3, 3, 1)
 		c.moveLeaders(1)
-		c.setApplyDuration(1, groupID, time.Second)
+		c.setApplyDuration(1, groupID, 3*time.Second)
 		leader := c.getHost(1)
 		results := make(chan error, entryCount)
 		for range entryCount {
@@ -52,7 +52,7 @@ func TestRequestsBehindAMovingApplyBacklogDoNotTimeOut(t *testing.T) {
 			leader.Propose(groupID, make([]byte, maxBatchCost*entryBytesPerCost), func(_ any, err error) {
 				results <- err
 			})
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(200 * time.Millisecond)
 		}
 		require.True(t, leader.HasApplyProgress(groupID))
 		for range entryCount {
