@@ -10,7 +10,7 @@ reads the whole prefix on every shard. The design and its safety argument are in
 | Rows by version in each shard | Not built. Any cursor would resume cheaply, but every put would write one more row and delete one on every replica, watched or not. Existing data would need a migration. |
 | The Raft log | Not built. An entry does not say whether its condition held, and the log is truncated. |
 | A queue per watcher on the leader | Not built. Slow watchers cost server memory, and each failover loses the queues, so all watchers would scan at once. |
-| Recent commits in memory on every replica, and a scan for older cursors | Chosen. No format or log entry changes, and servers hold nothing between requests. The price: a watcher that was stopped for longer than the log covers scans its whole prefix. |
+| Recent commits in memory on every replica, and a scan for older cursors | Chosen. No format or log entry changes, and servers hold nothing between requests. The price: a watcher that was stopped for longer than the log covers scans its whole prefix. That [failed at scale](bugs/watchers-times-objects.md), so v0.6.0 adds a bounded history on disk. |
 
 A new watch reports the existing objects by default. Starting from "now" has a race that a script cannot see: it does not
 know when the watch has started.

@@ -15,7 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// maxWatchPageBytes bounds the events of a response from the change log, and again those from scans.
+// maxWatchPageBytes bounds the events of a response from the change log and the histories, and again those from scans.
 const maxWatchPageBytes = 128 << 10
 
 // watchQuery is one WATCH_OBJECTS request. It advances the request's positions in place, each together with the
@@ -213,7 +213,7 @@ func (q *watchQuery) waitForEvents(ctx context.Context) error {
 func (q *watchQuery) readEvents(ctx context.Context, windows []changelog.Window) (hasBacklog bool, err error) {
 	q.response.Positions = make([]*protocol.WatchPosition, 0, len(windows))
 	q.remainingBytes = maxWatchPageBytes
-	var scanPositions []*protocol.WatchPosition
+	scan := &watchScan{watchQuery: q}
 	// The first shard is random, so that one with a permanent backlog starves no other.
 	firstOffset := rand.IntN(len(windows))
 	for count := range windows {
@@ -229,23 +229,52 @@ func (q *watchQuery) readEvents(ctx context.Context, windows []changelog.Window)
 		if err != nil {
 			return false, err
 		}
-		beginScanIfNeeded(position, window)
-		if position.ScanEndIndex != 0 {
-			scanPositions = append(scanPositions, position)
-			continue
-		}
-		err = q.readWindow(position, window)
+		err = q.advancePosition(position, window, scan)
 		if err != nil {
 			return false, err
 		}
 	}
-	if len(scanPositions) == 0 {
+	if scan.isEmpty() {
 		// A full page may have no event, since content_type can omit them all.
 		return q.remainingBytes <= 0, nil
 	}
 	// A finished scan counts too, because it may end below its window.
-	return true, q.scanShards(ctx, scanPositions)
+	return true, scan.readPage(ctx)
 }
+
+// advancePosition selects the cheapest source that covers position. It reads the window at once, and adds the position
+// to scan for a history or for the current keys.
+func (q *watchQuery) advancePosition(position *protocol.WatchPosition, window *changelog.Window, scan *watchScan) error {
+	if position.ScanKey != "" {
+		scan.keyPositions = append(scan.keyPositions, position)
+		return nil
+	}
+	// A scan that has read no row yet is planned again, so that it takes the latest end.
+	position.ScanEndIndex = 0
+	// The watcher of an initial position expects the current objects in any case, and its prefix bounds their scan.
+	isInitial := position.NextIndex == protocol.FirstWatchIndex
+	if (position.NextIndex >= window.EndIndex) || ((position.NextIndex >= window.FirstIndex) && !isInitial) {
+		return q.readWindow(position, window)
+	}
+	read := q.server.shards[position.ShardId].beginRead()
+	bounds, err := read.machine.ReadHistoryBounds(q.server.host.DB(), q.filter.BucketID, q.getKeyClass())
+	err = read.checkResult(err)
+	isInHistory := position.NextIndex >= bounds.FirstIndex
+	switch {
+	case err != nil:
+		return err
+	case isInHistory && (position.NextIndex >= bounds.EndIndex):
+		position.NextIndex = window.EndIndex
+	case isInHistory && !isInitial:
+		scan.historyRanges = append(scan.historyRanges, historyRange{position, window.EndIndex})
+	default:
+		position.ScanEndIndex = window.EndIndex
+		scan.keyPositions = append(scan.keyPositions, position)
+	}
+	return nil
+}
+
+func (q *watchQuery) getKeyClass() shard.KeyClass { return shard.SelectKeyClass(q.filter.Suffix) }
 
 // waitForPosition returns once the replica has applied every entry that position refers to. Another replica may have
 // been ahead of this one. If none was, the position is not from this log.

@@ -186,6 +186,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A trigger started a pipeline for a run without its files](trigger-delivers-incomplete-run.md)
 - [A resumed watch reported an older version of a key after a newer one](resumed-watch-reports-older-version.md)
 - [A watch of a suffix accepted the cursor of a watch of runs](watch-cursor-ignores-runs-flag.md)
+- [Watchers cost watchers times objects](watchers-times-objects.md)
+- [`--skip-existing` omitted a run after a suspension](skip-existing-after-suspension.md)
 - [A watch died of SIGPIPE](watch-dies-of-sigpipe.md)
 - [A watch that started during an outage exited, and wait reported a timeout that was never set](watch-exits-when-started-in-outage.md)
 - [A watch ignored SIGTERM while its pipe was full, and then repeated lines](watch-ignores-sigterm-on-full-pipe.md)

@@ -28,4 +28,4 @@ when their quorum fails. It is not built.
 | Read leases, timeouts and retention on a shard | They end later. |
 | A reader's lease renewal | It comes late, so the read can fail. Fragments never change, and are verified. |
 | [Proposal deadlines](slow-link-put-replaces-later-put.md) | None, since they [count it too](suspended-leader-accepts-late-put.md). |
-| [The age of a watch](skip-existing-omits-later-run.md) | `SkipExisting` skips the commits of a suspension inside the call of `Watch`. |
+| [The age of a watch](skip-existing-omits-later-run.md) | None, since it [counts on both clocks](skip-existing-after-suspension.md). |

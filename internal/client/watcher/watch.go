@@ -89,7 +89,7 @@ func (c *Client) Watch(ctx context.Context, bucket string, options WatchOptions)
 }
 
 func (w *Watcher) openCursor(ctx context.Context, bucket string, options WatchOptions) error {
-	startTime := time.Now()
+	readAge := w.client.objects.GetRouter().StartStopwatch()
 	if options.RunsOnly {
 		if options.Suffix != "" {
 			return fmt.Errorf("%w: both RunsOnly and Suffix are set", objectio.ErrInvalidArgument)
@@ -117,20 +117,20 @@ func (w *Watcher) openCursor(ctx context.Context, bucket string, options WatchOp
 	case stored != nil:
 		return w.cursor.resumeFrom(stored)
 	case options.SkipExisting:
-		return w.skipExisting(ctx, startTime)
+		return w.skipExisting(ctx, readAge)
 	}
 	return nil
 }
 
-// skipExisting moves the cursor to the end that every shard's log had at startTime.
-func (w *Watcher) skipExisting(ctx context.Context, startTime time.Time) error {
+// skipExisting moves the cursor to the end that every shard's log had at the start of the watch, readAge ago.
+func (w *Watcher) skipExisting(ctx context.Context, readAge func() time.Duration) error {
 	var mutex sync.Mutex
 	initial := w.cursor.clone()
 	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 		request := initial.newRequest(shardIDs)
 		// This also matches the manifest of a run without a prefix.
 		request.Suffix = strings.TrimPrefix(request.Suffix, "/")
-		response, err := w.client.fetchInitialPositions(ctx, address, request, startTime)
+		response, err := w.client.fetchInitialPositions(ctx, address, request, readAge)
 		if err != nil {
 			return nil, err
 		}
@@ -144,7 +144,7 @@ func (w *Watcher) skipExisting(ctx context.Context, startTime time.Time) error {
 			ctx, objectio.ListShardIDs(uint32(len(initial.Shards))), callServer,
 		)
 		if protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED {
-			// No retry with this startTime can succeed, but a later call can.
+			// No retry of this watch can succeed, but a later call can.
 			return protocol.Errorf(protocol.Code_UNAVAILABLE, "%v", err)
 		}
 		return err
@@ -153,14 +153,14 @@ func (w *Watcher) skipExisting(ctx context.Context, startTime time.Time) error {
 
 // fetchInitialPositions repeats a slow request, since the server counts the age of the watch from its arrival.
 func (c *Client) fetchInitialPositions(
-	ctx context.Context, address string, request *protocol.WatchObjectsRequest, startTime time.Time,
+	ctx context.Context, address string, request *protocol.WatchObjectsRequest, readAge func() time.Duration,
 ) (*protocol.WatchObjectsResponse, error) {
 	request.SkipsExisting = true
 	for {
-		sentAt := time.Now()
-		request.WatchAgeNs = int64(sentAt.Sub(startTime))
+		readDelay := c.objects.GetRouter().StartStopwatch()
+		request.WatchAgeNs = int64(readAge())
 		response, err := c.callWatch(ctx, address, request)
-		if (err != nil) || (time.Since(sentAt) <= maxSkipDelay) {
+		if (err != nil) || (readDelay() <= maxSkipDelay) {
 			return response, err
 		}
 	}

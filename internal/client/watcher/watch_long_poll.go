@@ -40,10 +40,12 @@ func (p *watchPoller) startLongPoll(address string, shardIDs []protocol.ShardID)
 		defer cancel()
 		silenceTimer := time.AfterFunc(watchSilenceTimeout, cancel)
 		defer silenceTimer.Stop()
-		response, err := p.client.streamWatch(ctx, address, request, func(partial *protocol.WatchObjectsResponse) {
-			silenceTimer.Reset(watchSilenceTimeout)
+		restartTimer := func() { silenceTimer.Reset(watchSilenceTimeout) }
+		consume := func(partial *protocol.WatchObjectsResponse) {
+			restartTimer()
 			p.sendResult(watchResult{address: address, poll: poll, response: partial, isPartial: true})
-		})
+		}
+		response, err := p.client.streamWatch(ctx, address, request, restartTimer, consume)
 		if err != nil {
 			objectio.SleepBeforeRetry(ctx, 0)
 		}
@@ -55,7 +57,7 @@ func (p *watchPoller) startLongPoll(address string, shardIDs []protocol.ShardID)
 // It returns the answer only after all of them, since the answer's positions cover their events.
 func (c *Client) streamWatch(
 	ctx context.Context, address string, request *protocol.WatchObjectsRequest,
-	consume func(*protocol.WatchObjectsResponse),
+	onProgress func(), consume func(*protocol.WatchObjectsResponse),
 ) (*protocol.WatchObjectsResponse, error) {
 	var mutex sync.Mutex
 	var queuedReplies [][]byte
@@ -63,7 +65,7 @@ func (c *Client) streamWatch(
 	response := &protocol.WatchObjectsResponse{}
 	pending := c.objects.GetRouter().Pool().StartWithEvents(address, rpc.Request{
 		Method: protocol.Method_WATCH_OBJECTS, Message: request, Response: response,
-		IsBackground: true, SkipsPings: true,
+		IsBackground: true, SkipsPings: true, IsCancellable: true, OnProgress: onProgress,
 		OnProvisional: func(message []byte) {
 			mutex.Lock()
 			queuedReplies = append(queuedReplies, bytes.Clone(message))

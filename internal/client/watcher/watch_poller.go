@@ -208,8 +208,6 @@ func (p *watchPoller) hasOtherLeader(address string, shardIDs []protocol.ShardID
 func (p *watchPoller) startLeaderSearch(shardIDs []protocol.ShardID) {
 	cursor := p.cursor.clone()
 	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-		ctx, cancel := p.client.objects.LimitStep(ctx)
-		defer cancel()
 		response, err := p.client.callWatch(ctx, address, p.newRequest(cursor, shardIDs))
 		if err != nil {
 			return nil, err
@@ -264,13 +262,23 @@ func (p *watchPoller) queueResult(result watchResult) {
 	}
 }
 
-// callWatch sends a request that does not wait.
+// callWatch sends a request that does not wait for a commit. It waits in the server's scan queue for as long as that
+// reports progress, since a repeated request would start at the end of the queue.
 func (c *Client) callWatch(
 	ctx context.Context, address string, request *protocol.WatchObjectsRequest,
 ) (*protocol.WatchObjectsResponse, error) {
+	timeout := c.objects.GetTimeout()
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silenceTimer := time.AfterFunc(timeout, cancel)
+	defer silenceTimer.Stop()
 	response := &protocol.WatchObjectsResponse{}
-	_, err := c.objects.GetRouter().Pool().Call(ctx, address, rpc.Request{
+	_, err := c.objects.GetRouter().Pool().Call(callCtx, address, rpc.Request{
 		Method: protocol.Method_WATCH_OBJECTS, Message: request, Response: response,
+		IsCancellable: true, OnProgress: func() { silenceTimer.Reset(timeout) },
 	})
+	if (err != nil) && (callCtx.Err() != nil) && (ctx.Err() == nil) {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "%s reported no progress for %s", address, timeout)
+	}
 	return response, err
 }

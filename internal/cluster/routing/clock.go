@@ -51,6 +51,14 @@ func (r *Router) ReadTime() time.Time {
 	return now
 }
 
+// StartStopwatch returns a function that gives the higher of the times that have since passed on the monotonic clock
+// and on Options.WallClock. The former stops while the machine is suspended, and the latter can step back.
+func (r *Router) StartStopwatch() (readElapsed func() time.Duration) {
+	startTime := time.Now()
+	wallStartTime := r.options.WallClock().Round(0)
+	return func() time.Duration { return max(time.Since(startTime), r.options.WallClock().Sub(wallStartTime)) }
+}
+
 func (r *Router) refreshClockSample() (*clustermap.View, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, clockRefreshTimeout)
 	defer cancel()

@@ -1,5 +1,5 @@
 // Package changelog keeps the recent commits of a metadata server's replicas in memory, and wakes the requests that
-// wait for one. It is a cache: a watcher whose position precedes it scans the shard instead.
+// wait for one. It is a cache: a watcher whose position precedes it reads the shard's commit history instead.
 // See docs/internals/watch.md.
 //
 // Followers record their commits too, so that watchers need no scan after a failover. The package holds no state

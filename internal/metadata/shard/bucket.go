@@ -70,7 +70,7 @@ func (t *transaction) flushBucket() {
 	}
 }
 
-// updateCounters accounts for the change from previous to next. Either may be nil.
+// updateCounters accounts for the change from previous to next, also in the commit histories. Either may be nil.
 func (t *transaction) updateCounters(previous, next *protocol.Object) {
 	// Negative differences wrap around, and so do the sums.
 	countChange := uint64(0)
@@ -81,7 +81,7 @@ func (t *transaction) updateCounters(previous, next *protocol.Object) {
 	if previous != nil {
 		countChange--
 	}
-	if countChange == 0 && byteChange == 0 {
+	if (countChange == 0) && (byteChange == 0) && (t.getRevision() < protocol.Revision5) {
 		return
 	}
 	t.stats.ObjectCount += countChange
@@ -89,5 +89,6 @@ func (t *transaction) updateCounters(previous, next *protocol.Object) {
 	t.updateBucket(t.command.BucketId, func(bucket *row.Bucket) {
 		bucket.ObjectCount += countChange
 		bucket.ObjectBytes += byteChange
+		t.updateCommitHistories(bucket, next != nil)
 	})
 }

@@ -209,6 +209,7 @@ func (t *transaction) replaceVersion(previous, next *row.Version) {
 	if previous != nil {
 		t.retireVersion(t.command.BucketId, t.command.Key, previous)
 	}
+	t.updateManifestIndex(next.GetObject())
 	t.updateCounters(previous.GetObject(), next.GetObject())
 }
 

@@ -38,6 +38,8 @@
 //	garbage       superseded version or copy that readers may use     garbage.go
 //	delete        batch of fragments that one disk must delete        disks.go
 //	bucket        bucket: counters, and the seal of its deletion      bucket.go, seal.go
+//	commit        recent entry that committed keys, for watches       commit_history.go
+//	manifest      key that exists and has the name of a manifest      manifest_index.go
 //	index run     group of fragments on one disk, for repair          index_write.go
 //	state         shard: format version, clocks and queue cursors     tick.go, horizon.go
 //

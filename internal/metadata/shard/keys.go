@@ -13,7 +13,9 @@ import (
 type table byte
 
 const (
+	tableCommits         table = 'C'
 	tablePackUsages      table = 'D'
+	tableManifests       table = 'K'
 	tableMembers         table = 'M'
 	tablePackLocations   table = 'P'
 	tableRemovals        table = 'R'

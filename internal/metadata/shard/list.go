@@ -23,15 +23,22 @@ type ObjectIterator struct {
 func (s *Shard) NewObjectIterator(
 	db pebble.Reader, bucketID protocol.BucketID, prefix string,
 ) (*ObjectIterator, error) {
+	return s.newKeyIterator(db, tableVersions, bucketID, prefix)
+}
+
+// newKeyIterator accepts a table whose keys are a bucket ID and an object key.
+func (s *Shard) newKeyIterator(
+	db pebble.Reader, table table, bucketID protocol.BucketID, prefix string,
+) (*ObjectIterator, error) {
 	i := &ObjectIterator{
-		reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, ""),
+		reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeKey(table).addBucketID(bucketID),
 	}
 	_, checkErr := s.checkQueriedBucket(bucketID)
 	if checkErr != nil {
 		return nil, checkErr
 	}
 	var err error
-	i.iterator, err = s.newListingIterator(db, i.makeVersionKey(bucketID, prefix))
+	i.iterator, err = s.newListingIterator(db, slices.Clone(i.bucket).addString(prefix))
 	if err != nil {
 		return nil, err
 	}

@@ -436,6 +436,11 @@ func (m *model) checkInvariants() {
 	}
 	if !m.bucket.GetIsSealing() && !m.bucket.GetIsDeleted() {
 		m.checkHistories()
+		versions := map[string]uint64{}
+		for key, object := range m.objects {
+			versions[key] = object.version
+		}
+		m.requireWatchSources(versions, 1)
 	}
 	for _, read := range m.reads {
 		for _, c := range read.copies {

@@ -83,6 +83,9 @@ type Stats struct {
 	// SuspectDisks is the subset of DiskAudits with IsSuspect.
 	SuspectDisks map[protocol.DiskID]bool
 
+	// firstHistoryIndex and hasManifestIndex are those of row.State.
+	firstHistoryIndex uint64
+	hasManifestIndex  bool
 	// sealStates omits zero values, and undecidedSeals is its subset with isUndecided.
 	sealStates     map[protocol.BucketID]sealState
 	undecidedSeals map[protocol.BucketID]sealState
@@ -188,6 +191,8 @@ func (s *Shard) Publish() {
 	stats.HasMoreWork = s.state.HasMoreWork
 	stats.IsIdle = s.state.IsIdle
 	stats.MayLackRemovals = s.mayLackRemovals()
+	stats.firstHistoryIndex = s.state.FirstHistoryIndex
+	stats.hasManifestIndex = s.state.HasManifestIndex
 	s.published.Store(&stats)
 	s.publishCachedRows()
 	if len(s.changedKeys) > 0 && s.onKeysChanged != nil {
@@ -214,6 +219,8 @@ type transaction struct {
 	packUsages map[string]unsavedUsage
 	// releasedPacks caches findPack by pack ID, until the next write of an attempt or of a pack's location.
 	releasedPacks map[string]*pack
+	// commitRows holds, by KeyClass, the rows that flushCommitRows has yet to write.
+	commitRows [keyClassCount]commitRow
 	// uncachedWrite belongs to describeWrite.
 	uncachedWrite *cachedRow
 	// indexRowCount makes the keys of the entry's index rows distinct. indexRowBuffer is reused for their values.
@@ -259,6 +266,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 				t.closeCommittedIntent()
 				t.releaseRefusedFragments()
 				t.flushBucket()
+				t.flushCommitRows()
 				t.flushPackUsages()
 				t.flushDeletes()
 				t.finishCommand(0)
@@ -285,6 +293,7 @@ func (t *transaction) raiseRevision() {
 	version := t.command.Revision + 1
 	if version > t.state.FormatVersion {
 		t.beginRemovalRecords()
+		t.beginCommitHistories()
 		t.state.FormatVersion = version
 		t.saveState()
 	}

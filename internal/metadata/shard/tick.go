@@ -72,6 +72,7 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	t.expireVersions()
 	t.collectGarbage()
 	t.processReleases()
+	t.backfillManifestIndex()
 	t.saveState()
 }
 

@@ -382,7 +382,7 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.Watch},
 		// A cursor that precedes the change log resumes from its start. A new watch still scans.
 		substitutions: []substitution{
-			{"internal/metadata/watch_scan.go", "(position.NextIndex >= window.FirstIndex) && ", ""},
+			{"internal/metadata/watch.go", "(position.NextIndex >= window.FirstIndex) && ", ""},
 		},
 	},
 	{

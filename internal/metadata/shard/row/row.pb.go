@@ -82,9 +82,14 @@ type State struct {
 	ConcentratedStripeCount uint64 `protobuf:"varint,700,opt,name=concentrated_stripe_count,json=concentratedStripeCount,proto3" json:"concentrated_stripe_count,omitempty"`
 	ScannedZoneEpoch        uint64 `protobuf:"varint,701,opt,name=scanned_zone_epoch,json=scannedZoneEpoch,proto3" json:"scanned_zone_epoch,omitempty"`
 	// The latest command is a tick with allows_idling.
-	IsIdle        bool `protobuf:"varint,710,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIdle bool `protobuf:"varint,710,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
+	// The index at which the shard reached Revision5, or 0 if it had no object then. No CommitHistory begins earlier.
+	FirstHistoryIndex uint64 `protobuf:"varint,900,opt,name=first_history_index,json=firstHistoryIndex,proto3" json:"first_history_index,omitempty"`
+	// From Revision5, the index of manifests is either complete, or complete below this bucket ID and key.
+	HasManifestIndex    bool   `protobuf:"varint,901,opt,name=has_manifest_index,json=hasManifestIndex,proto3" json:"has_manifest_index,omitempty"`
+	ManifestBackfillKey []byte `protobuf:"bytes,902,opt,name=manifest_backfill_key,json=manifestBackfillKey,proto3" json:"manifest_backfill_key,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -348,6 +353,27 @@ func (x *State) GetIsIdle() bool {
 	return false
 }
 
+func (x *State) GetFirstHistoryIndex() uint64 {
+	if x != nil {
+		return x.FirstHistoryIndex
+	}
+	return 0
+}
+
+func (x *State) GetHasManifestIndex() bool {
+	if x != nil {
+		return x.HasManifestIndex
+	}
+	return false
+}
+
+func (x *State) GetManifestBackfillKey() []byte {
+	if x != nil {
+		return x.ManifestBackfillKey
+	}
+	return nil
+}
+
 // AgeOrigin converts the wall-clock times of the rows that have no shard time.
 type AgeOrigin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -606,6 +632,8 @@ type Bucket struct {
 	MinExpiryEpoch uint64 `protobuf:"varint,150,opt,name=min_expiry_epoch,json=minExpiryEpoch,proto3" json:"min_expiry_epoch,omitempty"`
 	// From Revision5. If it is set, min_retired_ms and min_retired_sequence cover only the later rows.
 	EarlierLifetime *EarlierLifetime `protobuf:"bytes,151,opt,name=earlier_lifetime,json=earlierLifetime,proto3" json:"earlier_lifetime,omitempty"`
+	// From Revision5, indexed by KeyClass. A class without an element has no row.
+	CommitHistories []*CommitHistory `protobuf:"bytes,16,rep,name=commit_histories,json=commitHistories,proto3" json:"commit_histories,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -745,6 +773,93 @@ func (x *Bucket) GetEarlierLifetime() *EarlierLifetime {
 	return nil
 }
 
+func (x *Bucket) GetCommitHistories() []*CommitHistory {
+	if x != nil {
+		return x.CommitHistories
+	}
+	return nil
+}
+
+// CommitHistory describes the rows of a bucket's recent commits, which form two generations. It has log indexes.
+type CommitHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the deleted generations, or 0.
+	FirstIndex uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The first rows of the previous and of the present generation. They are equal during the first one.
+	PreviousStartIndex uint64 `protobuf:"varint,2,opt,name=previous_start_index,json=previousStartIndex,proto3" json:"previous_start_index,omitempty"`
+	StartIndex         uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	LastIndex          uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The size of the present generation.
+	GenerationBytes uint64 `protobuf:"varint,5,opt,name=generation_bytes,json=generationBytes,proto3" json:"generation_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CommitHistory) Reset() {
+	*x = CommitHistory{}
+	mi := &file_row_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitHistory) ProtoMessage() {}
+
+func (x *CommitHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitHistory.ProtoReflect.Descriptor instead.
+func (*CommitHistory) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommitHistory) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *CommitHistory) GetPreviousStartIndex() uint64 {
+	if x != nil {
+		return x.PreviousStartIndex
+	}
+	return 0
+}
+
+func (x *CommitHistory) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *CommitHistory) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *CommitHistory) GetGenerationBytes() uint64 {
+	if x != nil {
+		return x.GenerationBytes
+	}
+	return 0
+}
+
 // EarlierLifetime applies to the rows that were retired before a policy with keeps_earlier_lifetimes shortened it.
 type EarlierLifetime struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +875,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +887,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +900,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{6}
+	return file_row_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EarlierLifetime) GetLifetimeMs() uint64 {
@@ -842,7 +957,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +969,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +982,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{7}
+	return file_row_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Version) GetObject() *protocol.Object {
@@ -961,7 +1076,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1088,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1101,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{8}
+	return file_row_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Retained) GetVersion() *Version {
@@ -1020,7 +1135,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1147,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1160,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{9}
+	return file_row_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Number) GetValue() uint64 {
@@ -1077,7 +1192,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1204,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1217,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{10}
+	return file_row_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Attempt) GetStripe() *protocol.Stripe {
@@ -1165,7 +1280,7 @@ type IndexedFragment struct {
 
 func (x *IndexedFragment) Reset() {
 	*x = IndexedFragment{}
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1292,7 @@ func (x *IndexedFragment) String() string {
 func (*IndexedFragment) ProtoMessage() {}
 
 func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1305,7 @@ func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexedFragment.ProtoReflect.Descriptor instead.
 func (*IndexedFragment) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{11}
+	return file_row_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexedFragment) GetDiskId() protocol.DiskID {
@@ -1218,7 +1333,7 @@ type DiskAudit struct {
 
 func (x *DiskAudit) Reset() {
 	*x = DiskAudit{}
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1345,7 @@ func (x *DiskAudit) String() string {
 func (*DiskAudit) ProtoMessage() {}
 
 func (x *DiskAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1358,7 @@ func (x *DiskAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAudit.ProtoReflect.Descriptor instead.
 func (*DiskAudit) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{12}
+	return file_row_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiskAudit) GetOpenCount() uint64 {
@@ -1272,7 +1387,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1399,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1412,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{13}
+	return file_row_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copy) GetFragmentId() []byte {
@@ -1335,7 +1450,7 @@ type Garbage struct {
 
 func (x *Garbage) Reset() {
 	*x = Garbage{}
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1462,7 @@ func (x *Garbage) String() string {
 func (*Garbage) ProtoMessage() {}
 
 func (x *Garbage) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1475,7 @@ func (x *Garbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Garbage.ProtoReflect.Descriptor instead.
 func (*Garbage) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{14}
+	return file_row_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Garbage) GetVersion() *Version {
@@ -1403,7 +1518,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_row_proto_msgTypes[15]
+	mi := &file_row_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1530,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[15]
+	mi := &file_row_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1543,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{15}
+	return file_row_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetOutcome() *protocol.Outcome {
@@ -1470,7 +1585,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1597,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1610,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{16}
+	return file_row_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Upload) GetUpload() *protocol.Upload {
@@ -1554,7 +1669,7 @@ type RunUpload struct {
 
 func (x *RunUpload) Reset() {
 	*x = RunUpload{}
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1681,7 @@ func (x *RunUpload) String() string {
 func (*RunUpload) ProtoMessage() {}
 
 func (x *RunUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1694,7 @@ func (x *RunUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunUpload.ProtoReflect.Descriptor instead.
 func (*RunUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{17}
+	return file_row_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunUpload) GetName() *protocol.RunUploadName {
@@ -1631,7 +1746,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_row_proto_msgTypes[18]
+	mi := &file_row_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1758,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[18]
+	mi := &file_row_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1771,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{18}
+	return file_row_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetContent() *protocol.Object {
@@ -1701,7 +1816,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_row_proto_msgTypes[19]
+	mi := &file_row_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1828,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[19]
+	mi := &file_row_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1841,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{19}
+	return file_row_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1777,7 +1892,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_row_proto_msgTypes[20]
+	mi := &file_row_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1904,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[20]
+	mi := &file_row_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1917,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{20}
+	return file_row_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Intent) GetIndex() uint64 {
@@ -1865,7 +1980,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[21]
+	mi := &file_row_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1992,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[21]
+	mi := &file_row_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2005,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{21}
+	return file_row_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Timer) GetBucketId() protocol.BucketID {
@@ -1959,7 +2074,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[22]
+	mi := &file_row_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2086,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[22]
+	mi := &file_row_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2099,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{22}
+	return file_row_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -1999,7 +2114,7 @@ var File_row_proto protoreflect.FileDescriptor
 const file_row_proto_rawDesc = "" +
 	"\n" +
 	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\"\xc1\v\n" +
+	"span.proto\"\xd6\f\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2036,7 +2151,10 @@ const file_row_proto_rawDesc = "" +
 	"\x12last_removal_index\x18\xb4\x06 \x01(\x04R\x10lastRemovalIndex\x12;\n" +
 	"\x19concentrated_stripe_count\x18\xbc\x05 \x01(\x04R\x17concentratedStripeCount\x12-\n" +
 	"\x12scanned_zone_epoch\x18\xbd\x05 \x01(\x04R\x10scannedZoneEpoch\x12\x18\n" +
-	"\ais_idle\x18\xc6\x05 \x01(\bR\x06isIdle\"H\n" +
+	"\ais_idle\x18\xc6\x05 \x01(\bR\x06isIdle\x12/\n" +
+	"\x13first_history_index\x18\x84\a \x01(\x04R\x11firstHistoryIndex\x12-\n" +
+	"\x12has_manifest_index\x18\x85\a \x01(\bR\x10hasManifestIndex\x123\n" +
+	"\x15manifest_backfill_key\x18\x86\a \x01(\fR\x13manifestBackfillKey\"H\n" +
 	"\tAgeOrigin\x12\"\n" +
 	"\rshard_time_ms\x18\x01 \x01(\x04R\vshardTimeMs\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"Q\n" +
@@ -2051,7 +2169,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13has_previous_period\x18\x04 \x01(\bR\x11hasPreviousPeriod\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\x9e\x05\n" +
+	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xe5\x05\n" +
 	"\x06Bucket\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12'\n" +
@@ -2068,7 +2186,17 @@ const file_row_proto_rawDesc = "" +
 	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
 	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\x12)\n" +
 	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\x12H\n" +
-	"\x10earlier_lifetime\x18\x97\x01 \x01(\v2\x1c.cpstore.row.EarlierLifetimeR\x0fearlierLifetime\"\xb0\x01\n" +
+	"\x10earlier_lifetime\x18\x97\x01 \x01(\v2\x1c.cpstore.row.EarlierLifetimeR\x0fearlierLifetime\x12E\n" +
+	"\x10commit_histories\x18\x10 \x03(\v2\x1a.cpstore.row.CommitHistoryR\x0fcommitHistories\"\xcd\x01\n" +
+	"\rCommitHistory\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x120\n" +
+	"\x14previous_start_index\x18\x02 \x01(\x04R\x12previousStartIndex\x12\x1f\n" +
+	"\vstart_index\x18\x03 \x01(\x04R\n" +
+	"startIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12)\n" +
+	"\x10generation_bytes\x18\x05 \x01(\x04R\x0fgenerationBytes\"\xb0\x01\n" +
 	"\x0fEarlierLifetime\x12\x1f\n" +
 	"\vlifetime_ms\x18\x01 \x01(\x04R\n" +
 	"lifetimeMs\x12$\n" +
@@ -2193,7 +2321,7 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_row_proto_goTypes = []any{
 	(*State)(nil),                    // 0: cpstore.row.State
 	(*AgeOrigin)(nil),                // 1: cpstore.row.AgeOrigin
@@ -2201,59 +2329,61 @@ var file_row_proto_goTypes = []any{
 	(*ClockWindow)(nil),              // 3: cpstore.row.ClockWindow
 	(*Cursor)(nil),                   // 4: cpstore.row.Cursor
 	(*Bucket)(nil),                   // 5: cpstore.row.Bucket
-	(*EarlierLifetime)(nil),          // 6: cpstore.row.EarlierLifetime
-	(*Version)(nil),                  // 7: cpstore.row.Version
-	(*Retained)(nil),                 // 8: cpstore.row.Retained
-	(*Number)(nil),                   // 9: cpstore.row.Number
-	(*Attempt)(nil),                  // 10: cpstore.row.Attempt
-	(*IndexedFragment)(nil),          // 11: cpstore.row.IndexedFragment
-	(*DiskAudit)(nil),                // 12: cpstore.row.DiskAudit
-	(*Copy)(nil),                     // 13: cpstore.row.Copy
-	(*Garbage)(nil),                  // 14: cpstore.row.Garbage
-	(*Outcome)(nil),                  // 15: cpstore.row.Outcome
-	(*Upload)(nil),                   // 16: cpstore.row.Upload
-	(*RunUpload)(nil),                // 17: cpstore.row.RunUpload
-	(*Member)(nil),                   // 18: cpstore.row.Member
-	(*Part)(nil),                     // 19: cpstore.row.Part
-	(*Intent)(nil),                   // 20: cpstore.row.Intent
-	(*Timer)(nil),                    // 21: cpstore.row.Timer
-	(*ClosedUpload)(nil),             // 22: cpstore.row.ClosedUpload
-	(*protocol.RetentionPolicy)(nil), // 23: cpstore.RetentionPolicy
-	(*protocol.Object)(nil),          // 24: cpstore.Object
-	(*protocol.Stripe)(nil),          // 25: cpstore.Stripe
-	(*protocol.Span)(nil),            // 26: cpstore.Span
-	(*protocol.Outcome)(nil),         // 27: cpstore.Outcome
-	(*protocol.Upload)(nil),          // 28: cpstore.Upload
-	(*protocol.RunUploadName)(nil),   // 29: cpstore.RunUploadName
-	(*protocol.DirectorySet)(nil),    // 30: cpstore.DirectorySet
+	(*CommitHistory)(nil),            // 6: cpstore.row.CommitHistory
+	(*EarlierLifetime)(nil),          // 7: cpstore.row.EarlierLifetime
+	(*Version)(nil),                  // 8: cpstore.row.Version
+	(*Retained)(nil),                 // 9: cpstore.row.Retained
+	(*Number)(nil),                   // 10: cpstore.row.Number
+	(*Attempt)(nil),                  // 11: cpstore.row.Attempt
+	(*IndexedFragment)(nil),          // 12: cpstore.row.IndexedFragment
+	(*DiskAudit)(nil),                // 13: cpstore.row.DiskAudit
+	(*Copy)(nil),                     // 14: cpstore.row.Copy
+	(*Garbage)(nil),                  // 15: cpstore.row.Garbage
+	(*Outcome)(nil),                  // 16: cpstore.row.Outcome
+	(*Upload)(nil),                   // 17: cpstore.row.Upload
+	(*RunUpload)(nil),                // 18: cpstore.row.RunUpload
+	(*Member)(nil),                   // 19: cpstore.row.Member
+	(*Part)(nil),                     // 20: cpstore.row.Part
+	(*Intent)(nil),                   // 21: cpstore.row.Intent
+	(*Timer)(nil),                    // 22: cpstore.row.Timer
+	(*ClosedUpload)(nil),             // 23: cpstore.row.ClosedUpload
+	(*protocol.RetentionPolicy)(nil), // 24: cpstore.RetentionPolicy
+	(*protocol.Object)(nil),          // 25: cpstore.Object
+	(*protocol.Stripe)(nil),          // 26: cpstore.Stripe
+	(*protocol.Span)(nil),            // 27: cpstore.Span
+	(*protocol.Outcome)(nil),         // 28: cpstore.Outcome
+	(*protocol.Upload)(nil),          // 29: cpstore.Upload
+	(*protocol.RunUploadName)(nil),   // 30: cpstore.RunUploadName
+	(*protocol.DirectorySet)(nil),    // 31: cpstore.DirectorySet
 }
 var file_row_proto_depIdxs = []int32{
 	4,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
 	3,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
 	2,  // 2: cpstore.row.State.aborted_ranges:type_name -> cpstore.row.TimeRange
 	1,  // 3: cpstore.row.State.age_origin:type_name -> cpstore.row.AgeOrigin
-	23, // 4: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	6,  // 5: cpstore.row.Bucket.earlier_lifetime:type_name -> cpstore.row.EarlierLifetime
-	24, // 6: cpstore.row.Version.object:type_name -> cpstore.Object
-	25, // 7: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	26, // 8: cpstore.row.Version.span:type_name -> cpstore.Span
-	7,  // 9: cpstore.row.Retained.version:type_name -> cpstore.row.Version
-	25, // 10: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
-	13, // 11: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
-	11, // 12: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
-	7,  // 13: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	27, // 14: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	28, // 15: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	29, // 16: cpstore.row.RunUpload.name:type_name -> cpstore.RunUploadName
-	24, // 17: cpstore.row.Member.content:type_name -> cpstore.Object
-	26, // 18: cpstore.row.Member.span:type_name -> cpstore.Span
-	30, // 19: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
-	29, // 20: cpstore.row.Timer.run_upload:type_name -> cpstore.RunUploadName
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 4: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	7,  // 5: cpstore.row.Bucket.earlier_lifetime:type_name -> cpstore.row.EarlierLifetime
+	6,  // 6: cpstore.row.Bucket.commit_histories:type_name -> cpstore.row.CommitHistory
+	25, // 7: cpstore.row.Version.object:type_name -> cpstore.Object
+	26, // 8: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	27, // 9: cpstore.row.Version.span:type_name -> cpstore.Span
+	8,  // 10: cpstore.row.Retained.version:type_name -> cpstore.row.Version
+	26, // 11: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	14, // 12: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
+	12, // 13: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
+	8,  // 14: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
+	28, // 15: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	29, // 16: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	30, // 17: cpstore.row.RunUpload.name:type_name -> cpstore.RunUploadName
+	25, // 18: cpstore.row.Member.content:type_name -> cpstore.Object
+	27, // 19: cpstore.row.Member.span:type_name -> cpstore.Span
+	31, // 20: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
+	30, // 21: cpstore.row.Timer.run_upload:type_name -> cpstore.RunUploadName
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
@@ -2261,15 +2391,15 @@ func file_row_proto_init() {
 	if File_row_proto != nil {
 		return
 	}
-	file_row_proto_msgTypes[7].OneofWrappers = []any{}
-	file_row_proto_msgTypes[16].OneofWrappers = []any{}
+	file_row_proto_msgTypes[8].OneofWrappers = []any{}
+	file_row_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,8 @@ func (m *State) CloneVT() *State {
 	r.ConcentratedStripeCount = m.ConcentratedStripeCount
 	r.ScannedZoneEpoch = m.ScannedZoneEpoch
 	r.IsIdle = m.IsIdle
+	r.FirstHistoryIndex = m.FirstHistoryIndex
+	r.HasManifestIndex = m.HasManifestIndex
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -82,6 +84,11 @@ func (m *State) CloneVT() *State {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.AbortedRanges = tmpContainer
+	}
+	if rhs := m.ManifestBackfillKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ManifestBackfillKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -204,6 +211,13 @@ func (m *Bucket) CloneVT() *Bucket {
 			r.RetentionPolicy = proto.Clone(rhs).(*protocol.RetentionPolicy)
 		}
 	}
+	if rhs := m.CommitHistories; rhs != nil {
+		tmpContainer := make([]*CommitHistory, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.CommitHistories = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -212,6 +226,27 @@ func (m *Bucket) CloneVT() *Bucket {
 }
 
 func (m *Bucket) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CommitHistory) CloneVT() *CommitHistory {
+	if m == nil {
+		return (*CommitHistory)(nil)
+	}
+	r := new(CommitHistory)
+	r.FirstIndex = m.FirstIndex
+	r.PreviousStartIndex = m.PreviousStartIndex
+	r.StartIndex = m.StartIndex
+	r.LastIndex = m.LastIndex
+	r.GenerationBytes = m.GenerationBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CommitHistory) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -830,6 +865,15 @@ func (this *State) EqualVT(that *State) bool {
 	if this.LastRemovalIndex != that.LastRemovalIndex {
 		return false
 	}
+	if this.FirstHistoryIndex != that.FirstHistoryIndex {
+		return false
+	}
+	if this.HasManifestIndex != that.HasManifestIndex {
+		return false
+	}
+	if string(this.ManifestBackfillKey) != string(that.ManifestBackfillKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -985,6 +1029,23 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 	if this.MinRetiredSequence != that.MinRetiredSequence {
 		return false
 	}
+	if len(this.CommitHistories) != len(that.CommitHistories) {
+		return false
+	}
+	for i, vx := range this.CommitHistories {
+		vy := that.CommitHistories[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &CommitHistory{}
+			}
+			if q == nil {
+				q = &CommitHistory{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.MinExpiryEpoch != that.MinExpiryEpoch {
 		return false
 	}
@@ -996,6 +1057,37 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 
 func (this *Bucket) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Bucket)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CommitHistory) EqualVT(that *CommitHistory) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FirstIndex != that.FirstIndex {
+		return false
+	}
+	if this.PreviousStartIndex != that.PreviousStartIndex {
+		return false
+	}
+	if this.StartIndex != that.StartIndex {
+		return false
+	}
+	if this.LastIndex != that.LastIndex {
+		return false
+	}
+	if this.GenerationBytes != that.GenerationBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CommitHistory) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CommitHistory)
 	if !ok {
 		return false
 	}
@@ -1609,6 +1701,34 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ManifestBackfillKey) > 0 {
+		i -= len(m.ManifestBackfillKey)
+		copy(dAtA[i:], m.ManifestBackfillKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ManifestBackfillKey)))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xb2
+	}
+	if m.HasManifestIndex {
+		i--
+		if m.HasManifestIndex {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.FirstHistoryIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstHistoryIndex))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LastRemovalIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRemovalIndex))
 		i--
@@ -2097,6 +2217,20 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if len(m.CommitHistories) > 0 {
+		for iNdEx := len(m.CommitHistories) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.CommitHistories[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.MinRetiredSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetiredSequence))
 		i--
@@ -2186,6 +2320,64 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.ObjectCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CommitHistory) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CommitHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CommitHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GenerationBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationBytes))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LastIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.StartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartIndex))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.PreviousStartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousStartIndex))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIndex))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3526,6 +3718,16 @@ func (m *State) SizeVT() (n int) {
 	if m.LastRemovalIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRemovalIndex))
 	}
+	if m.FirstHistoryIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstHistoryIndex))
+	}
+	if m.HasManifestIndex {
+		n += 3
+	}
+	l = len(m.ManifestBackfillKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3654,12 +3856,43 @@ func (m *Bucket) SizeVT() (n int) {
 	if m.MinRetiredSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetiredSequence))
 	}
+	if len(m.CommitHistories) > 0 {
+		for _, e := range m.CommitHistories {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.MinExpiryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinExpiryEpoch))
 	}
 	if m.EarlierLifetime != nil {
 		l = m.EarlierLifetime.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CommitHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FirstIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstIndex))
+	}
+	if m.PreviousStartIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousStartIndex))
+	}
+	if m.StartIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartIndex))
+	}
+	if m.LastIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.GenerationBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GenerationBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4922,6 +5155,79 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstHistoryIndex", wireType)
+			}
+			m.FirstHistoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstHistoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasManifestIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasManifestIndex = bool(v != 0)
+		case 902:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManifestBackfillKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ManifestBackfillKey = append(m.ManifestBackfillKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.ManifestBackfillKey == nil {
+				m.ManifestBackfillKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5672,6 +5978,40 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitHistories", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitHistories = append(m.CommitHistories, &CommitHistory{})
+			if err := m.CommitHistories[len(m.CommitHistories)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinExpiryEpoch", wireType)
@@ -5727,6 +6067,152 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CommitHistory) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CommitHistory: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CommitHistory: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstIndex", wireType)
+			}
+			m.FirstIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStartIndex", wireType)
+			}
+			m.PreviousStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartIndex", wireType)
+			}
+			m.StartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
+			}
+			m.LastIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationBytes", wireType)
+			}
+			m.GenerationBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GenerationBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
