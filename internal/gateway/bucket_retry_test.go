@@ -118,3 +118,31 @@ func TestFailedDeletionOnSlowLinkLeavesLaterCreation(t *testing.T) {
 		}
 	})
 }
+
+func TestBucketRetriesAreRecognizedAfterManyLaterChanges(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.send("PUT /runs?versioning", []byte(suspendedVersioning), invocationHeader).requireOK()
+		f.setVersioning("Enabled").requireOK()
+		for _, path := range []string{"/absent", "/recreated"} {
+			f.send("PUT "+path, nil, invocationHeader).requireOK()
+			f.send("DELETE "+path, nil, invocationHeader).requireStatus(http.StatusNoContent)
+			f.send("PUT "+path, nil).requireOK()
+		}
+		f.send("DELETE /absent", nil).requireStatus(http.StatusNoContent)
+		f.send("PUT /other", nil).requireOK()
+		for index := range 1024 {
+			f.send("DELETE /other?cors", nil, fmt.Sprint(invocationHeader, index)).requireStatus(http.StatusNoContent)
+		}
+		f.restartMetadataServers()
+
+		retrier := f.viaGateway(1)
+		retrier.send("PUT /runs?versioning", []byte(suspendedVersioning), invocationHeader).requireOK()
+		require.Equal(f, []string{"Enabled"}, f.send("GET /runs?versioning", nil).findElements("Status"))
+		retrier.send("DELETE /recreated", nil, invocationHeader).requireStatus(http.StatusNoContent)
+		f.send("HEAD /recreated", nil).requireOK()
+		retrier.send("DELETE /absent", nil, invocationHeader).requireStatus(http.StatusNoContent)
+		retrier.send("PUT /absent", nil, invocationHeader).requireOK()
+		f.send("HEAD /absent", nil).requireStatus(http.StatusNotFound)
+		retrier.send("DELETE /absent", nil, invocationHeader+"new").requireError(http.StatusNotFound, "NoSuchBucket")
+	})
+}

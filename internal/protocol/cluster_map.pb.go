@@ -208,6 +208,10 @@ type ClusterMap struct {
 	// In a reply to GET_MAP: the leader lacks the generation lease, so a recovery may have replaced it.
 	// It is not part of the map.
 	IsGenerationUnconfirmed bool `protobuf:"varint,81,opt,name=is_generation_unconfirmed,json=isGenerationUnconfirmed,proto3" json:"is_generation_unconfirmed,omitempty"`
+	// Only in a log entry, from Revision5: the requests with a change ID that the delta applies. Each becomes a row.
+	BucketChanges []*BucketChangeRecord `protobuf:"bytes,82,rep,name=bucket_changes,json=bucketChanges,proto3" json:"bucket_changes,omitempty"`
+	// Only in a log entry, from Revision5: the rows of bucket_changes up to this epoch may be deleted.
+	ExpiredChangeEpoch uint64 `protobuf:"varint,83,opt,name=expired_change_epoch,json=expiredChangeEpoch,proto3" json:"expired_change_epoch,omitempty"`
 	// Only in a reply with MapForm.is_compressed: the Zstandard frame of a ClusterMap with the nodes, disks and groups.
 	CompressedTopology []byte `protobuf:"bytes,600,opt,name=compressed_topology,json=compressedTopology,proto3" json:"compressed_topology,omitempty"`
 	// Only in a delta after MapForm.cached_epoch: clustermap.CompactDigest.ComputeChecksum of the resulting map.
@@ -342,6 +346,20 @@ func (x *ClusterMap) GetIsGenerationUnconfirmed() bool {
 		return x.IsGenerationUnconfirmed
 	}
 	return false
+}
+
+func (x *ClusterMap) GetBucketChanges() []*BucketChangeRecord {
+	if x != nil {
+		return x.BucketChanges
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetExpiredChangeEpoch() uint64 {
+	if x != nil {
+		return x.ExpiredChangeEpoch
+	}
+	return 0
 }
 
 func (x *ClusterMap) GetCompressedTopology() []byte {
@@ -1876,6 +1894,67 @@ func (x *BucketChange) GetKnownEpoch() uint64 {
 	return 0
 }
 
+// BucketChangeRecord is a BucketChange that only the control group stores, for at least write_id_retention.
+type BucketChangeRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Change        *BucketChange          `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	BucketName    string                 `protobuf:"bytes,2,opt,name=bucket_name,json=bucketName,proto3" json:"bucket_name,omitempty"`
+	BucketId      BucketID               `protobuf:"varint,3,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketChangeRecord) Reset() {
+	*x = BucketChangeRecord{}
+	mi := &file_cluster_map_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketChangeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketChangeRecord) ProtoMessage() {}
+
+func (x *BucketChangeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketChangeRecord.ProtoReflect.Descriptor instead.
+func (*BucketChangeRecord) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BucketChangeRecord) GetChange() *BucketChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *BucketChangeRecord) GetBucketName() string {
+	if x != nil {
+		return x.BucketName
+	}
+	return ""
+}
+
+func (x *BucketChangeRecord) GetBucketId() BucketID {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
 type LifecycleConfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rules         []*LifecycleRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
@@ -1885,7 +1964,7 @@ type LifecycleConfiguration struct {
 
 func (x *LifecycleConfiguration) Reset() {
 	*x = LifecycleConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1976,7 @@ func (x *LifecycleConfiguration) String() string {
 func (*LifecycleConfiguration) ProtoMessage() {}
 
 func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1989,7 @@ func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleConfiguration.ProtoReflect.Descriptor instead.
 func (*LifecycleConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+	return file_cluster_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LifecycleConfiguration) GetRules() []*LifecycleRule {
@@ -1936,7 +2015,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2027,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2040,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{13}
+	return file_cluster_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -2022,7 +2101,7 @@ type CorsConfiguration struct {
 
 func (x *CorsConfiguration) Reset() {
 	*x = CorsConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2113,7 @@ func (x *CorsConfiguration) String() string {
 func (*CorsConfiguration) ProtoMessage() {}
 
 func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2126,7 @@ func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsConfiguration.ProtoReflect.Descriptor instead.
 func (*CorsConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{14}
+	return file_cluster_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CorsConfiguration) GetRules() []*CorsRule {
@@ -2072,7 +2151,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2163,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2176,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{15}
+	return file_cluster_map_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CorsRule) GetId() string {
@@ -2160,7 +2239,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_cluster_map_proto_msgTypes[16]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2251,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[16]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2264,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{16}
+	return file_cluster_map_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccessKey) GetEpoch() uint64 {
@@ -2266,7 +2345,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_cluster_map_proto_msgTypes[17]
+	mi := &file_cluster_map_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2357,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[17]
+	mi := &file_cluster_map_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2370,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{17}
+	return file_cluster_map_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Grant) GetBucket() string {
@@ -2337,7 +2416,7 @@ type PrefixGrant struct {
 
 func (x *PrefixGrant) Reset() {
 	*x = PrefixGrant{}
-	mi := &file_cluster_map_proto_msgTypes[18]
+	mi := &file_cluster_map_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2428,7 @@ func (x *PrefixGrant) String() string {
 func (*PrefixGrant) ProtoMessage() {}
 
 func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[18]
+	mi := &file_cluster_map_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2441,7 @@ func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixGrant.ProtoReflect.Descriptor instead.
 func (*PrefixGrant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{18}
+	return file_cluster_map_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PrefixGrant) GetPrefix() string {
@@ -2406,7 +2485,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[19]
+	mi := &file_cluster_map_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2497,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[19]
+	mi := &file_cluster_map_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2510,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{19}
+	return file_cluster_map_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -2470,7 +2549,7 @@ type MapForm struct {
 
 func (x *MapForm) Reset() {
 	*x = MapForm{}
-	mi := &file_cluster_map_proto_msgTypes[20]
+	mi := &file_cluster_map_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2561,7 @@ func (x *MapForm) String() string {
 func (*MapForm) ProtoMessage() {}
 
 func (x *MapForm) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[20]
+	mi := &file_cluster_map_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2574,7 @@ func (x *MapForm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapForm.ProtoReflect.Descriptor instead.
 func (*MapForm) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{20}
+	return file_cluster_map_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MapForm) GetIsCompressed() bool {
@@ -2531,7 +2610,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[21]
+	mi := &file_cluster_map_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2622,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[21]
+	mi := &file_cluster_map_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2635,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{21}
+	return file_cluster_map_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -2584,7 +2663,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\x1a\fcoding.proto\x1a\frecode.proto\x1a\trpc.proto\x1a\x0fretention.proto\"\x95\x05\n" +
+	"\x11cluster_map.proto\x12\acpstore\x1a\fcoding.proto\x1a\frecode.proto\x1a\trpc.proto\x1a\x0fretention.proto\"\x8b\x06\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -2603,7 +2682,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x0fcluster_unix_ms\x18\v \x01(\x03R\rclusterUnixMs\x12(\n" +
 	"\x10pruned_key_epoch\x18F \x01(\x04R\x0eprunedKeyEpoch\x12?\n" +
 	"\x0faudited_changes\x18P \x03(\v2\x16.cpstore.AuditedChangeR\x0eauditedChanges\x12:\n" +
-	"\x19is_generation_unconfirmed\x18Q \x01(\bR\x17isGenerationUnconfirmed\x120\n" +
+	"\x19is_generation_unconfirmed\x18Q \x01(\bR\x17isGenerationUnconfirmed\x12B\n" +
+	"\x0ebucket_changes\x18R \x03(\v2\x1b.cpstore.BucketChangeRecordR\rbucketChanges\x120\n" +
+	"\x14expired_change_epoch\x18S \x01(\x04R\x12expiredChangeEpoch\x120\n" +
 	"\x13compressed_topology\x18\xd8\x04 \x01(\fR\x12compressedTopology\x12\x1b\n" +
 	"\bchecksum\x18\xd9\x04 \x01(\fR\bchecksum\"\xca\x01\n" +
 	"\rAuditedChange\x12\x16\n" +
@@ -2772,7 +2853,12 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fBucketChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"F\n" +
+	"knownEpoch\"\x81\x01\n" +
+	"\x12BucketChangeRecord\x12-\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.cpstore.BucketChangeR\x06change\x12\x1f\n" +
+	"\vbucket_name\x18\x02 \x01(\tR\n" +
+	"bucketName\x12\x1b\n" +
+	"\tbucket_id\x18\x03 \x01(\rR\bbucketId\"F\n" +
 	"\x16LifecycleConfiguration\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.cpstore.LifecycleRuleR\x05rules\"\x82\x02\n" +
 	"\rLifecycleRule\x12\x0e\n" +
@@ -2859,7 +2945,7 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),                      // 0: cpstore.Role
 	(State)(0),                     // 1: cpstore.State
@@ -2876,20 +2962,21 @@ var file_cluster_map_proto_goTypes = []any{
 	(*Replica)(nil),                // 12: cpstore.Replica
 	(*Bucket)(nil),                 // 13: cpstore.Bucket
 	(*BucketChange)(nil),           // 14: cpstore.BucketChange
-	(*LifecycleConfiguration)(nil), // 15: cpstore.LifecycleConfiguration
-	(*LifecycleRule)(nil),          // 16: cpstore.LifecycleRule
-	(*CorsConfiguration)(nil),      // 17: cpstore.CorsConfiguration
-	(*CorsRule)(nil),               // 18: cpstore.CorsRule
-	(*AccessKey)(nil),              // 19: cpstore.AccessKey
-	(*Grant)(nil),                  // 20: cpstore.Grant
-	(*PrefixGrant)(nil),            // 21: cpstore.PrefixGrant
-	(*WatchMapRequest)(nil),        // 22: cpstore.WatchMapRequest
-	(*MapForm)(nil),                // 23: cpstore.MapForm
-	(*GetMapRequest)(nil),          // 24: cpstore.GetMapRequest
-	(*Caller)(nil),                 // 25: cpstore.Caller
-	(*StoredCodings)(nil),          // 26: cpstore.StoredCodings
-	(*RetentionPolicy)(nil),        // 27: cpstore.RetentionPolicy
-	(*RecodePolicy)(nil),           // 28: cpstore.RecodePolicy
+	(*BucketChangeRecord)(nil),     // 15: cpstore.BucketChangeRecord
+	(*LifecycleConfiguration)(nil), // 16: cpstore.LifecycleConfiguration
+	(*LifecycleRule)(nil),          // 17: cpstore.LifecycleRule
+	(*CorsConfiguration)(nil),      // 18: cpstore.CorsConfiguration
+	(*CorsRule)(nil),               // 19: cpstore.CorsRule
+	(*AccessKey)(nil),              // 20: cpstore.AccessKey
+	(*Grant)(nil),                  // 21: cpstore.Grant
+	(*PrefixGrant)(nil),            // 22: cpstore.PrefixGrant
+	(*WatchMapRequest)(nil),        // 23: cpstore.WatchMapRequest
+	(*MapForm)(nil),                // 24: cpstore.MapForm
+	(*GetMapRequest)(nil),          // 25: cpstore.GetMapRequest
+	(*Caller)(nil),                 // 26: cpstore.Caller
+	(*StoredCodings)(nil),          // 27: cpstore.StoredCodings
+	(*RetentionPolicy)(nil),        // 28: cpstore.RetentionPolicy
+	(*RecodePolicy)(nil),           // 29: cpstore.RecodePolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -2897,35 +2984,37 @@ var file_cluster_map_proto_depIdxs = []int32{
 	7,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
 	8,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
 	13, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	19, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	20, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	4,  // 6: cpstore.ClusterMap.audited_changes:type_name -> cpstore.AuditedChange
-	25, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
-	26, // 8: cpstore.Settings.stored_codings:type_name -> cpstore.StoredCodings
-	0,  // 9: cpstore.Node.role:type_name -> cpstore.Role
-	1,  // 10: cpstore.Node.state:type_name -> cpstore.State
-	1,  // 11: cpstore.Disk.state:type_name -> cpstore.State
-	2,  // 12: cpstore.Disk.class:type_name -> cpstore.DiskClass
-	12, // 13: cpstore.Group.replicas:type_name -> cpstore.Replica
-	10, // 14: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	9,  // 15: cpstore.Group.witness_group:type_name -> cpstore.WitnessGroup
-	11, // 16: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
-	10, // 17: cpstore.Recovery.predecessors:type_name -> cpstore.Recovery
-	17, // 18: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	27, // 19: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	15, // 20: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	14, // 21: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
-	28, // 22: cpstore.Bucket.recode_policy:type_name -> cpstore.RecodePolicy
-	16, // 23: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
-	18, // 24: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	20, // 25: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	21, // 26: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	23, // 27: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
-	23, // 28: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 7: cpstore.ClusterMap.bucket_changes:type_name -> cpstore.BucketChangeRecord
+	26, // 8: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
+	27, // 9: cpstore.Settings.stored_codings:type_name -> cpstore.StoredCodings
+	0,  // 10: cpstore.Node.role:type_name -> cpstore.Role
+	1,  // 11: cpstore.Node.state:type_name -> cpstore.State
+	1,  // 12: cpstore.Disk.state:type_name -> cpstore.State
+	2,  // 13: cpstore.Disk.class:type_name -> cpstore.DiskClass
+	12, // 14: cpstore.Group.replicas:type_name -> cpstore.Replica
+	10, // 15: cpstore.Group.recovery:type_name -> cpstore.Recovery
+	9,  // 16: cpstore.Group.witness_group:type_name -> cpstore.WitnessGroup
+	11, // 17: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
+	10, // 18: cpstore.Recovery.predecessors:type_name -> cpstore.Recovery
+	18, // 19: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	28, // 20: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	16, // 21: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	14, // 22: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
+	29, // 23: cpstore.Bucket.recode_policy:type_name -> cpstore.RecodePolicy
+	14, // 24: cpstore.BucketChangeRecord.change:type_name -> cpstore.BucketChange
+	17, // 25: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
+	19, // 26: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	21, // 27: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	22, // 28: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	24, // 29: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
+	24, // 30: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2943,7 +3032,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1463,6 +1463,9 @@ type DeleteBucketRequest struct {
 	KnownEpoch uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	// As in UpdateBucketRequest.
 	ChangeId uint64 `protobuf:"fixed64,190,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	// Set with change_id and without bucket_id if the map has no such bucket, to get the result of an earlier try.
+	// Needs Revision5.
+	BucketName string `protobuf:"bytes,192,opt,name=bucket_name,json=bucketName,proto3" json:"bucket_name,omitempty"`
 	// For the audit log. The gateway has checked the grant.
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// As in ProposeRequest.
@@ -1520,6 +1523,13 @@ func (x *DeleteBucketRequest) GetChangeId() uint64 {
 		return x.ChangeId
 	}
 	return 0
+}
+
+func (x *DeleteBucketRequest) GetBucketName() string {
+	if x != nil {
+		return x.BucketName
+	}
+	return ""
 }
 
 func (x *DeleteBucketRequest) GetCaller() *Caller {
@@ -2995,12 +3005,14 @@ const file_control_proto_rawDesc = "" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
 	"\v_versioningB\x0f\n" +
-	"\r_audits_reads\"\xce\x01\n" +
+	"\r_audits_reads\"\xf0\x01\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
 	"knownEpoch\x12\x1c\n" +
-	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12'\n" +
+	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12 \n" +
+	"\vbucket_name\x18\xc0\x01 \x01(\tR\n" +
+	"bucketName\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
 	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"Y\n" +
 	"\x10CreateKeyRequest\x12$\n" +

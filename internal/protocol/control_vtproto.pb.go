@@ -448,6 +448,7 @@ func (m *DeleteBucketRequest) CloneVT() *DeleteBucketRequest {
 	r.BucketId = m.BucketId
 	r.KnownEpoch = m.KnownEpoch
 	r.ChangeId = m.ChangeId
+	r.BucketName = m.BucketName
 	r.Caller = m.Caller.CloneVT()
 	r.Deadline = m.Deadline.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -1549,6 +1550,9 @@ func (this *DeleteBucketRequest) EqualVT(that *DeleteBucketRequest) bool {
 		return false
 	}
 	if !this.Deadline.EqualVT(that.Deadline) {
+		return false
+	}
+	if this.BucketName != that.BucketName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3538,6 +3542,15 @@ func (m *DeleteBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BucketName) > 0 {
+		i -= len(m.BucketName)
+		copy(dAtA[i:], m.BucketName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BucketName)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Deadline != nil {
 		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5304,6 +5317,10 @@ func (m *DeleteBucketRequest) SizeVT() (n int) {
 	}
 	if m.Deadline != nil {
 		l = m.Deadline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.BucketName)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -9495,6 +9512,38 @@ func (m *DeleteBucketRequest) UnmarshalVT(dAtA []byte) error {
 			if err := m.Deadline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 192:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

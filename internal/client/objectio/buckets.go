@@ -204,9 +204,15 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	return WrapError("delete bucket", name, "",
 		c.changeBuckets(ctx, protocol.Method_DELETE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
 			bucket, err := c.findChangedBucket(ctx, view, name)
-			return &protocol.DeleteBucketRequest{
+			request := &protocol.DeleteBucketRequest{
 				BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), ChangeId: protocol.GetBucketChangeID(ctx),
-			}, err
+			}
+			if (err != nil) && (request.ChangeId != 0) && (view.Settings().Revision >= protocol.Revision5) {
+				// An earlier try, whose ID only the control group still has, may have deleted the bucket.
+				request.BucketName = name
+				return request, nil
+			}
+			return request, err
 		}))
 }
 

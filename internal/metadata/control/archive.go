@@ -36,17 +36,23 @@ func archivePrunedBuckets(batch *pebble.Batch, previous, next *clustermap.View) 
 	return err
 }
 
+// readRow returns an empty map if there is no row with key.
+func readRow(rows pebble.Reader, key []byte) (*protocol.ClusterMap, error) {
+	row := new(protocol.ClusterMap)
+	value, closer, err := rows.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return row, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return row, mergeEncodedMap(row, value)
+}
+
 // readPrunedBucket returns the last pruned tombstone with the given name, or nil.
 func readPrunedBucket(rows pebble.Reader, name string) (*protocol.Bucket, error) {
-	value, closer, err := rows.Get(makeRowKey(rowPrunedBucket, []byte(name)))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	row := new(protocol.ClusterMap)
-	if err == nil {
-		defer closer.Close()
-		err = mergeEncodedMap(row, value)
-	}
+	row, err := readRow(rows, makeRowKey(rowPrunedBucket, []byte(name)))
 	if err != nil {
 		return nil, fmt.Errorf("read the pruned tombstone of bucket %q: %w", name, err)
 	}
@@ -54,7 +60,7 @@ func readPrunedBucket(rows pebble.Reader, name string) (*protocol.Bucket, error)
 }
 
 // WriteRecoveredRows makes view the state of a control replica that applies no entry meanwhile. Of the replica's rows,
-// which may be absent or old, only the archive remains. The caller must flush db.
+// which may be absent or old, only those outside the map remain. The caller must flush db.
 func WriteRecoveredRows(db *pebble.DB, view *clustermap.View) error {
 	copiedMap, err := readRows(db)
 	if err != nil {

@@ -136,8 +136,9 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 	isRetry := slices.ContainsFunc(d.Buckets, func(bucket *protocol.Bucket) bool {
 		return (bucket.Name == request.Name) && bytes.Equal(bucket.RequestId, request.RequestId)
 	})
-	if isRetry {
-		return nil
+	first, err := d.findBucketChange(request.Name, getCreationChangeID(request))
+	if isRetry || (first != nil) || (err != nil) {
+		return err
 	}
 	latest, err := d.findPredecessor(request.Name)
 	if err != nil {
@@ -173,7 +174,11 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 	if err != nil {
 		return err
 	}
-	return d.addBucket(bucket)
+	err = d.addBucket(bucket)
+	if err == nil {
+		d.recordChangeRow(bucket, getCreationChangeID(request), knownEpoch)
+	}
+	return err
 }
 
 // canReuseID reports whether a new bucket takes the ID of its name's tombstone, which may be nil.
@@ -183,10 +188,11 @@ func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
 
 // updateBucket applies request, unless it is a retry. It also records one that changes no setting.
 func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
-	if findBucket(d.Buckets, request.BucketId).FindChange(request.ChangeId) != nil {
-		return nil
+	first, err := d.findBucketChange(findBucket(d.Buckets, request.BucketId).GetName(), request.ChangeId)
+	if (first != nil) || (err != nil) {
+		return err
 	}
-	err := d.changeBucketSettings(request)
+	err = d.changeBucketSettings(request)
 	if err != nil {
 		return err
 	}

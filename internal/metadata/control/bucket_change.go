@@ -1,10 +1,14 @@
 package control
 
 import (
+	"cmp"
+	"encoding/binary"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // maxRecentBucketChanges bounds the sum of Bucket.RecentChanges over the map, which every process holds.
+// From Revision5, the rows of bucket_change_rows.go also have the evicted ones.
 const maxRecentBucketChanges = 1024
 
 // recordBucketChange remembers a request's change ID, unless that is 0. bucket belongs to the draft.
@@ -12,6 +16,7 @@ func (d *draft) recordBucketChange(bucket *protocol.Bucket, changeID, knownEpoch
 	if changeID == 0 {
 		return
 	}
+	d.recordChangeRow(bucket, changeID, knownEpoch)
 	bucket.RecentChanges = append(bucket.RecentChanges, &protocol.BucketChange{Id: changeID, KnownEpoch: knownEpoch})
 	changeCount := 0
 	oldest := bucket
@@ -27,20 +32,72 @@ func (d *draft) recordBucketChange(bucket *protocol.Bucket, changeID, knownEpoch
 	}
 }
 
-// beginRequestedDeletion is beginDeletion for a request. A retry has the known epoch of its first try,
-// so it gets the result of that one, and leaves a bucket that was created again.
-func (d *draft) beginRequestedDeletion(
-	request *protocol.DeleteBucketRequest,
-) (generation, knownEpoch uint64, err error) {
+// recordChangeRow adds a row for a request's change ID to the draft's log entry, unless changeID is 0.
+func (d *draft) recordChangeRow(bucket *protocol.Bucket, changeID, knownEpoch uint64) {
+	if (changeID == 0) || (d.Settings.Revision < protocol.Revision5) {
+		return
+	}
+	d.changeRecords = append(d.changeRecords, &protocol.BucketChangeRecord{
+		BucketName: bucket.Name, BucketId: bucket.Id,
+		Change: &protocol.BucketChange{Id: changeID, KnownEpoch: knownEpoch},
+	})
+}
+
+// findBucketChange returns the record of an earlier request with changeID for the bucket name, or nil.
+func (d *draft) findBucketChange(name string, changeID uint64) (*protocol.BucketChangeRecord, error) {
+	if changeID == 0 {
+		return nil, nil
+	}
+	for _, bucket := range d.Buckets {
+		if (bucket.Name == name) && (bucket.FindChange(changeID) != nil) {
+			change := bucket.FindChange(changeID)
+			return &protocol.BucketChangeRecord{Change: change, BucketName: name, BucketId: bucket.Id}, nil
+		}
+	}
+	for _, record := range d.changeRecords {
+		if (record.BucketName == name) && (record.Change.Id == changeID) {
+			return record, nil
+		}
+	}
+	return readChangeRow(d.rows, name, changeID)
+}
+
+// getCreationChangeID returns the change ID that is the request ID of a creation, or 0 for another request ID.
+func getCreationChangeID(request *protocol.CreateBucketRequest) uint64 {
+	if len(request.RequestId) != changeIDBytes {
+		return 0
+	}
+	return binary.BigEndian.Uint64(request.RequestId)
+}
+
+// requestedDeletion identifies the deletion whose result answers a request.
+type requestedDeletion struct {
+	bucketID               protocol.BucketID
+	generation, knownEpoch uint64
+}
+
+// beginRequestedDeletion is beginDeletion for a request. A retry has the bucket ID and the known epoch of its first
+// try, so it gets the result of that one, and leaves a bucket that was created again.
+func (d *draft) beginRequestedDeletion(request *protocol.DeleteBucketRequest) (deletion requestedDeletion, err error) {
 	bucket := findBucket(d.Buckets, request.BucketId)
-	first := bucket.FindChange(request.ChangeId)
-	knownEpoch = d.limitKnownEpoch(request.KnownEpoch)
+	first, err := d.findBucketChange(cmp.Or(bucket.GetName(), request.BucketName), request.ChangeId)
+	if err != nil {
+		return deletion, err
+	}
+	if (first == nil) && (request.BucketName != "") {
+		return deletion, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket %q does not exist", request.BucketName)
+	}
+	deletion = requestedDeletion{bucketID: request.BucketId, knownEpoch: d.limitKnownEpoch(request.KnownEpoch)}
 	if first != nil {
-		knownEpoch = first.KnownEpoch
+		deletion = requestedDeletion{bucketID: first.BucketId, knownEpoch: first.Change.KnownEpoch}
 	}
-	generation, err = d.beginDeletion(request.BucketId, knownEpoch)
+	isPruned := (first != nil) && (d.PrunedEpoch > 0) && (findBucket(d.Buckets, first.BucketId) == nil)
+	if isPruned {
+		return deletion, nil
+	}
+	deletion.generation, err = d.beginDeletion(deletion.bucketID, deletion.knownEpoch)
 	if (err == nil) && (first == nil) && !bucket.IsDeleted {
-		d.recordBucketChange(bucket, request.ChangeId, knownEpoch)
+		d.recordBucketChange(bucket, request.ChangeId, deletion.knownEpoch)
 	}
-	return generation, knownEpoch, err
+	return deletion, err
 }

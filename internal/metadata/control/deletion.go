@@ -84,10 +84,10 @@ func (s *Service) deleteBucket(
 	if err != nil {
 		return nil, err
 	}
-	var generation, knownEpoch uint64
+	var deletion requestedDeletion
 	audited := s.newAuditedChange(call, protocol.Method_DELETE_BUCKET, request)
 	apply := func(d *draft) (err error) {
-		generation, knownEpoch, err = d.beginRequestedDeletion(request)
+		deletion, err = d.beginRequestedDeletion(request)
 		return err
 	}
 	epoch, err := s.commit(ctx, &change{apply: apply, audited: audited, deadline: request.Deadline})
@@ -98,16 +98,16 @@ func (s *Service) deleteBucket(
 		view, err := s.options.Router.WaitForView(ctx, epoch)
 		if err != nil {
 			return nil, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN,
-				"the deletion of bucket %d has not ended: %v", request.BucketId, err)
+				"the deletion of bucket %d has not ended: %v", deletion.bucketID, err)
 		}
-		bucket := view.Bucket(request.BucketId)
+		bucket := view.Bucket(deletion.bucketID)
 		switch {
-		case view.IsBucketDeleted(request.BucketId) || (bucket.DeletionEpoch > knownEpoch):
+		case view.IsBucketDeleted(deletion.bucketID) || (bucket.DeletionEpoch > deletion.knownEpoch):
 			return &protocol.MapChange{Epoch: view.Epoch()}, nil
-		case bucket.RefusalEpoch > knownEpoch:
+		case bucket.RefusalEpoch > deletion.knownEpoch:
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_EMPTY,
 				"bucket %q has objects, retained versions or delete markers", bucket.Name)
-		case !bucket.IsUnsealing && (!bucket.IsSealing || (bucket.SealGeneration > generation)):
+		case !bucket.IsUnsealing && (!bucket.IsSealing || (bucket.SealGeneration > deletion.generation)):
 			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 				"bucket %q was not deleted, because not every shard confirmed that it is empty", bucket.Name)
 		}

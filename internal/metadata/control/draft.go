@@ -21,8 +21,10 @@ const (
 type draft struct {
 	*protocol.ClusterMap
 	base *protocol.ClusterMap
-	// rows holds the control group's state at the epoch of base. Only createBucket requires it.
+	// rows holds the control group's state at the epoch of base. Only the changes of buckets require it.
 	rows pebble.Reader
+	// changeRecords holds the rows that the draft adds.
+	changeRecords []*protocol.BucketChangeRecord
 }
 
 func newDraft(base *protocol.ClusterMap) *draft {
@@ -49,10 +51,12 @@ func (d *draft) computeDelta() *protocol.ClusterMap {
 		Keys:        listChanged(d.base.Keys, d.Keys),
 
 		PrunedKeyEpoch: d.PrunedKeyEpoch,
+		BucketChanges:  d.changeRecords,
 	}
+	recordCount := len(delta.Nodes) + len(delta.Disks) + len(delta.Groups) + len(delta.Buckets) + len(delta.Keys)
 	if !d.Settings.EqualVT(d.base.Settings) {
 		delta.Settings = d.Settings
-	} else if len(delta.Nodes)+len(delta.Disks)+len(delta.Groups)+len(delta.Buckets)+len(delta.Keys) == 0 {
+	} else if recordCount+len(delta.BucketChanges) == 0 {
 		return nil
 	}
 	stampRecords(delta)

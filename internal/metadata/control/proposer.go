@@ -130,6 +130,10 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 		return view.Epoch(), false, nil
 	}
 	delta.AuditedChanges = s.listAuditedChanges(batch, view, delta)
+	if len(delta.BucketChanges) > 0 {
+		retention := time.Duration(view.Settings().WriteIdRetentionMs) * time.Millisecond
+		delta.ExpiredChangeEpoch = s.changeExpiry.updateExpiredEpoch(view.Epoch(), retention)
+	}
 	entry, err := encodeMap(delta)
 	if err != nil {
 		return 0, false, err

@@ -58,6 +58,8 @@ type Service struct {
 	metrics   *metrics
 	// proposedBucketEpoch is the epoch of the latest delta with a bucket that this process has begun to propose.
 	proposedBucketEpoch atomic.Uint64
+	// changeExpiry belongs to runProposer.
+	changeExpiry changeExpiry
 	// witnessTransferFailure is nil unless the latest transfer of the witnesses' state has failed.
 	witnessTransferFailure atomic.Pointer[string]
 }

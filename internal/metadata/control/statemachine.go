@@ -26,8 +26,10 @@ const (
 	rowKey      = 'k'
 	rowNode     = 'n'
 	rowSettings = 's'
-	// rowPrunedBucket sorts after the kinds that make up the map.
+	// These sort after the kinds that make up the map.
 	rowPrunedBucket = 'z'
+	rowBucketChange = '{'
+	rowChangeExpiry = '|'
 )
 
 // StateMachine is the control group's multiraft.StateMachine. Each log entry is a delta that applies only at its base
@@ -93,14 +95,16 @@ func (m *StateMachine) Apply(batch *pebble.Batch, index uint64, data []byte) (an
 	if m.OnAuditedChanges != nil {
 		m.OnAuditedChanges(index, delta.AuditedChanges, next)
 	}
+	changedRecords := delta
 	if !m.hasRows {
-		delta = next.Delta(0)
+		changedRecords = next.Delta(0)
 	}
 	previous := m.applied
 	m.applied = next
 	m.hasRows = true
 	return true, errors.Join(
-		writeRows(batch, delta),
+		writeRows(batch, changedRecords),
+		writeChangeRows(batch, delta),
 		archivePrunedBuckets(batch, previous, next),
 		deletePrunedKeys(batch, previous, next),
 	)
