@@ -40,15 +40,10 @@ func (g *Guard) exchangeSessions(
 		done(0, nil)
 		return
 	}
-	var nodeIDs []protocol.NodeID
-	for _, replica := range view.Group(shardID).GetReplicas() {
-		if !slices.Contains(nodeIDs, replica.NodeID()) {
-			nodeIDs = append(nodeIDs, replica.NodeID())
-		}
-	}
+	nodeIDs := listReplicaNodeIDs(view.Group(shardID))
 	exchange := &sessionExchange{
 		shardID: shardID, sessions: sessions, queriedIDs: queriedIDs, done: done,
-		missingCount: len(nodeIDs)/2 + 1, pendingCount: len(nodeIDs),
+		missingCount: computeMajority(len(nodeIDs)), pendingCount: len(nodeIDs),
 	}
 	localNodeID := view.NodeByName(g.options.NodeName).GetId()
 	for _, nodeID := range nodeIDs {
@@ -59,6 +54,18 @@ func (g *Guard) exchangeSessions(
 		}
 	}
 }
+
+// listReplicaNodeIDs returns the distinct nodes of group, which may be nil.
+func listReplicaNodeIDs(group *protocol.Group) (nodeIDs []protocol.NodeID) {
+	for _, replica := range group.GetReplicas() {
+		if !slices.Contains(nodeIDs, replica.NodeID()) {
+			nodeIDs = append(nodeIDs, replica.NodeID())
+		}
+	}
+	return nodeIDs
+}
+
+func computeMajority(nodeCount int) int { return nodeCount/2 + 1 }
 
 func (g *Guard) recordAnswer(exchange *sessionExchange, lostUnixMs int64, hasSucceeded bool) {
 	exchange.mutex.Lock()

@@ -26,6 +26,20 @@ type sessionHistory struct {
 	peerStartsUnixMs map[uint64]int64
 	// recoveredStartUnixMs is the maximum of peerStartsUnixMs once that covers all other replicas, and 0 before.
 	recoveredStartUnixMs int64
+	// shrinkTime is when the shard last had too few nodes for every majority to hold the earlier sessions, or zero.
+	shrinkTime time.Time
+	// maxNodeCount is the highest number of the shard's nodes since startTime and shrinkTime.
+	maxNodeCount int
+}
+
+// recordNodeCount records a loss if the nodes that may lack a session could be a majority of nodeCount. They are a
+// minority of maxNodeCount, since a replica that joins fetches the sessions or reports a loss.
+func (h *sessionHistory) recordNodeCount(nodeCount int) {
+	h.maxNodeCount = max(h.maxNodeCount, nodeCount)
+	if h.maxNodeCount-computeMajority(h.maxNodeCount) >= computeMajority(nodeCount) {
+		h.shrinkTime = time.Now()
+		h.maxNodeCount = nodeCount
+	}
 }
 
 // getHistoryLocked returns nil if the server has no replica of the shard.
@@ -47,6 +61,7 @@ func (g *Guard) getHistoryLocked(shardID protocol.ShardID) *sessionHistory {
 			replicaID: replicaID, startTime: time.Now(), peerStartsUnixMs: map[uint64]int64{},
 		}
 	}
+	g.histories[shardID].recordNodeCount(len(listReplicaNodeIDs(view.Group(shardID))))
 	return g.histories[shardID]
 }
 
@@ -60,10 +75,10 @@ func (g *Guard) getHistoryStartUnixMs(shardID protocol.ShardID) int64 {
 		return math.MaxInt64
 	}
 	startUnixMs := g.convertToClusterTime(history.startTime)
-	if history.recoveredStartUnixMs == 0 {
-		return startUnixMs
+	if history.recoveredStartUnixMs != 0 {
+		startUnixMs = min(startUnixMs, history.recoveredStartUnixMs)
 	}
-	return min(startUnixMs, history.recoveredStartUnixMs)
+	return max(startUnixMs, g.convertToClusterTime(history.shrinkTime))
 }
 
 // sessionFetch is the fetch of one shard's sessions from the replica with peerID.
