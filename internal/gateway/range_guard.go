@@ -25,7 +25,7 @@ type guardedReader struct {
 
 func (r *s3Request) identifyReader() guardedReader {
 	userAgent := r.request.UserAgent()
-	return guardedReader{s3Request: r, userAgent: userAgent, tool: identifyTool(userAgent)}
+	return guardedReader{s3Request: r, userAgent: userAgent, tool: identifyTool(r.request.Header)}
 }
 
 // newLookupGuard describes a lookup of versionID with the given step. requested may be nil.

@@ -175,7 +175,7 @@ func TestMoveOfMcKeepsChangedSourceUnderAnyProgramName(t *testing.T) {
 		"mc (1).exe/RELEASE.2025-08-13T08-35-41Z": refusal,
 		"minio-client/DEVELOPMENT.GOGET":          refusal,
 		"mc/2025.08.13":                           refusal,
-		"mc-mirror/RELEASE.2025-08-13T08-35-41Z":  nil,
+		"mc-mirror/RELEASE.2025-08-13T08-35-41Z":  refusal,
 		"application/1.0":                         nil,
 	} {
 		t.Run(product, func(t *testing.T) {
@@ -185,6 +185,28 @@ func TestMoveOfMcKeepsChangedSourceUnderAnyProgramName(t *testing.T) {
 				tool.send("HEAD /runs/key", nil).requireOK()
 				tool.requireContent("/runs/key", f.overwriteKey())
 				require.ElementsMatch(f, expectedCodes, tool.deleteInBatch("key"))
+			})
+		})
+	}
+}
+
+func TestMoveOfMcKeepsChangedSourceUnderAnyVersion(t *testing.T) {
+	const listingEncodings = "Accept-Encoding: zstd,gzip"
+	for _, opening := range [][]string{{"HEAD /runs/key"}, {"GET /runs?list-type=2", listingEncodings}} {
+		t.Run(opening[0], func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				tool := f.withUserAgent("MinIO (linux; amd64) minio-go/v7.0.90 storage-tool/1.0")
+				deletion := []byte("<Delete><Object><Key>key</Key></Object></Delete>")
+				f.overwriteSmallKey(1)
+				tool.send(opening[0], nil, opening[1:]...).requireOK()
+				f.overwriteKey()
+				tool.send("GET /runs/key", nil, "Accept-Encoding: identity").requireOK()
+				result := tool.send("POST /runs?delete", deletion, listingEncodings).requireOK()
+				require.Equal(f, []string{"PreconditionFailed"}, result.findElements("Code"))
+
+				tool.send(opening[0], nil, opening[1:]...).requireOK()
+				require.Empty(f, tool.send("POST /runs?delete", deletion, listingEncodings).findElements("Code"))
+				f.requireAbsent("/runs/key")
 			})
 		})
 	}

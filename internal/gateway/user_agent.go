@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,9 @@ var uniqueInvocationIDProducts = []string{
 	// The JVM and Node.js fork only to execute another program.
 	"aws-sdk-java/2.", "aws-sdk-js/3.",
 }
+
+// minIOProduct starts the User-Agent of every program on minio-go.
+const minIOProduct = "MinIO "
 
 // hasUniqueInvocationIDs reports whether userAgent names one of uniqueInvocationIDProducts.
 // Applications may put their own products first.
@@ -67,14 +71,18 @@ func repeatsWholeGets(userAgent string) bool {
 	return strings.HasPrefix(userAgent, "aws-cli/") && (findS3Subcommand(userAgent) != "")
 }
 
-// isMinIOClient recognizes mc, whose product is its executable's base name and its release tag. It excludes the fixed
-// name with which "mc mirror --remove" deletes, since that deletes from the target of a copy and not from its source.
+// isMinIOClient recognizes mc, whose product is its executable's base name and its release tag.
 func isMinIOClient(userAgent string) bool {
-	if !strings.HasPrefix(userAgent, "MinIO ") || (findProduct(userAgent, "mc-mirror") != "") {
-		return false
-	}
 	hasReleaseTag := strings.Contains(userAgent, "/RELEASE.") || strings.Contains(userAgent, "/DEVELOPMENT.")
-	return hasReleaseTag || (findProduct(userAgent, "mc/") != "")
+	return strings.HasPrefix(userAgent, minIOProduct) && (hasReleaseTag || (findProduct(userAgent, "mc/") != ""))
+}
+
+// hasEncodingsOfMinIOClient recognizes the GETs, listings and deletes of a build of mc with any product.
+// minio-go itself sends no Accept-Encoding, and net/http's default is "gzip".
+func hasEncodingsOfMinIOClient(header http.Header) bool {
+	encodings := header.Get("Accept-Encoding")
+	isOfMinIOClient := (encodings == "identity") || (encodings == "zstd,gzip")
+	return isOfMinIOClient && strings.HasPrefix(header.Get("User-Agent"), minIOProduct)
 }
 
 // tool describes how a client reads an object. The zero value assumes nothing.
@@ -115,7 +123,12 @@ func newCopyTool(name string) tool {
 	}
 }
 
-func identifyTool(userAgent string) tool {
+func newMinIOClientTool(name string) tool {
+	return tool{name: name, usesListedSizes: true, readsSmallRanges: true, startsWithListing: true, cutsWholeGets: true}
+}
+
+func identifyTool(header http.Header) tool {
+	userAgent := header.Get("User-Agent")
 	productName, _, _ := strings.Cut(userAgent, "/")
 	switch productName {
 	case "aws-cli":
@@ -145,9 +158,11 @@ func identifyTool(userAgent string) tool {
 		return tool{chunkBytes: s3fsChunkBytes, usesListedSizes: true, startsWithListing: true, cachesSizes: true}
 	}
 	if isMinIOClient(userAgent) {
-		return tool{
-			name: "mc", usesListedSizes: true, readsSmallRanges: true, startsWithListing: true, cutsWholeGets: true,
-		}
+		return newMinIOClientTool("mc")
+	}
+	if hasEncodingsOfMinIOClient(header) {
+		// Its HEAD has no Accept-Encoding, and so opens the key for the reader without a name.
+		return newMinIOClientTool("")
 	}
 	return tool{}
 }
