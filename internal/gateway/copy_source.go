@@ -56,6 +56,7 @@ func (c *call) namesVersion(selected copySource) bool {
 
 // findCurrentOwnVersion returns the current version of the request's own key, if selected names it by a numbered ID.
 // Otherwise it returns 0. Such a copy restores nothing: mc names the version that its HEAD has returned.
+// If that is no longer current, the error is the result of checkRestoration.
 func (c *call) findCurrentOwnVersion(selected copySource) (uint64, error) {
 	if (selected.bucket != c.bucket) || (selected.key != c.key) || !hasFixedContent(selected.versionID) {
 		return 0, nil
@@ -65,7 +66,7 @@ func (c *call) findCurrentOwnVersion(selected copySource) (uint64, error) {
 	case (err != nil) && !errors.Is(err, objectio.ErrNotFound):
 		return 0, err
 	case current.VersionID != selected.versionID:
-		return 0, nil
+		return 0, c.checkRestoration(selected.versionID)
 	}
 	return current.Version, nil
 }

@@ -25,6 +25,9 @@ type selection struct {
 
 func (c *call) headObject() error {
 	info, err := c.statVersion(c.identifyReader().newOpenGuard(), c.query.Has("partNumber"))
+	if err == nil {
+		err = c.selectNamedVersion(&info.ObjectInfo)
+	}
 	if err != nil {
 		return err
 	}

@@ -65,6 +65,9 @@ func (c *call) listObjectVersions() error {
 		listing: common, KeyMarker: encoding.encode(keyMarker), VersionIDMarker: c.query.Get("version-id-marker"),
 	}
 	page, err := c.fetchVersionPage(options, result.VersionIDMarker)
+	if err == nil {
+		err = c.selectListedVersions(page.Entries)
+	}
 	if err != nil {
 		return err
 	}

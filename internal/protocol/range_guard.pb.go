@@ -86,6 +86,9 @@ const (
 	ReadStep_READ_STEP_CHECK_SIZE ReadStep = 5
 	// For a request that the reader may have abandoned. It makes a session with other content ambiguous.
 	ReadStep_READ_STEP_RESTART ReadStep = 6
+	// For a lookup with a version ID. Fails with PRECONDITION_FAILED unless the session has opened that version or a
+	// later one. It changes no session. v0.5.0 ignores it.
+	ReadStep_READ_STEP_CHECK_OPENED ReadStep = 7
 )
 
 // Enum value maps for ReadStep.
@@ -98,6 +101,7 @@ var (
 		4: "READ_STEP_LIST",
 		5: "READ_STEP_CHECK_SIZE",
 		6: "READ_STEP_RESTART",
+		7: "READ_STEP_CHECK_OPENED",
 	}
 	ReadStep_value = map[string]int32{
 		"READ_STEP_NONE":             0,
@@ -107,6 +111,7 @@ var (
 		"READ_STEP_LIST":             4,
 		"READ_STEP_CHECK_SIZE":       5,
 		"READ_STEP_RESTART":          6,
+		"READ_STEP_CHECK_OPENED":     7,
 	}
 )
 
@@ -843,7 +848,7 @@ const file_range_guard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*<\n" +
 	"\vReopenLimit\x12\x15\n" +
 	"\x11REOPEN_LIMIT_NONE\x10\x00\x12\x16\n" +
-	"\x12REOPEN_LIMIT_SMALL\x10\x02*\xaf\x01\n" +
+	"\x12REOPEN_LIMIT_SMALL\x10\x02*\xcb\x01\n" +
 	"\bReadStep\x12\x12\n" +
 	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +
 	"\x0eREAD_STEP_OPEN\x10\x01\x12\x16\n" +
@@ -851,7 +856,8 @@ const file_range_guard_proto_rawDesc = "" +
 	"\x1aREAD_STEP_CONTINUE_OR_OPEN\x10\x03\x12\x12\n" +
 	"\x0eREAD_STEP_LIST\x10\x04\x12\x18\n" +
 	"\x14READ_STEP_CHECK_SIZE\x10\x05\x12\x15\n" +
-	"\x11READ_STEP_RESTART\x10\x06B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x11READ_STEP_RESTART\x10\x06\x12\x1a\n" +
+	"\x16READ_STEP_CHECK_OPENED\x10\aB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_range_guard_proto_rawDescOnce sync.Once

@@ -121,3 +121,21 @@ func (c *Client) reopenListedKeys(
 	}
 	return group.Wait()
 }
+
+// OpenVersions raises a reader's session of each key to the given version, for READ_STEP_CHECK_OPENED.
+// The sessions hold no content, so readerID must take part in no other step.
+func (c *Client) OpenVersions(
+	ctx context.Context, bucket string, readerID uint64, versionsByKey map[string]uint64,
+) error {
+	guard := LookupGuard{Request: &protocol.GuardedLookup{ReaderId: readerID, Step: protocol.ReadStep_READ_STEP_OPEN}}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReopens)
+	for key, version := range versionsByKey {
+		group.Go(func() error {
+			return c.RunWithKey(ctx, "open", bucket, key, func(t Target) error {
+				return c.reopenSession(ctx, t, 0, &protocol.Object{Version: version}, guard)
+			})
+		})
+	}
+	return group.Wait()
+}

@@ -34,6 +34,7 @@ var (
 		protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN: {MayCreate: true},
 		protocol.ReadStep_READ_STEP_CHECK_SIZE:       {},
 		protocol.ReadStep_READ_STEP_RESTART:          {},
+		protocol.ReadStep_READ_STEP_CHECK_OPENED:     {},
 	}
 )
 

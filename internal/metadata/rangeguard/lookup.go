@@ -104,7 +104,8 @@ func (g *Guard) prepareLookup(l *Lookup) (prepared sessionLookup, hasSession boo
 	rule, isKnown := rulesByStep[access.Step]
 	// Of the named versions, only the null version can be overwritten.
 	hasFixedContent := (request.VersionId != 0) && (request.VersionId != protocol.NullVersionID)
-	if !isKnown || hasFixedContent || !g.isGuarded(request.BucketId) {
+	isExempt := hasFixedContent && (access.Step != protocol.ReadStep_READ_STEP_CHECK_OPENED)
+	if !isKnown || isExempt || !g.isGuarded(request.BucketId) {
 		return prepared, false
 	}
 	object := cmp.Or(access.OpenedObject, l.Response.GetObject())
@@ -160,6 +161,9 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (Session, error) {
 	}
 	if l.access.Step == protocol.ReadStep_READ_STEP_CHECK_SIZE {
 		return Session{}, checkSize(loss)
+	}
+	if l.access.Step == protocol.ReadStep_READ_STEP_CHECK_OPENED {
+		return Session{}, checkOpened(stored, l.session)
 	}
 	if l.access.Step == protocol.ReadStep_READ_STEP_RESTART {
 		return l.recordUncertainOpen(stored), nil
@@ -235,6 +239,16 @@ func checkSize(loss lossCheck) error {
 		return loss.newRefusal()
 	}
 	return nil
+}
+
+// checkOpened evaluates READ_STEP_CHECK_OPENED. A lost session only causes a refusal.
+func checkOpened(stored, named Session) error {
+	if stored.Version >= named.Version {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"version %d has been replaced or deleted, and this reader has not selected it since; repeat the command",
+		named.Version)
 }
 
 // opensListedContent reports a continuation that starts a scan of the content that a listing has shown: one of the
