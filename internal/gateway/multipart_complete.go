@@ -14,7 +14,6 @@ import (
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
-	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
@@ -63,13 +62,9 @@ func (c *call) completeUpload() error {
 		// The commit checks the upload and its parts again, so it refuses what a later try has refused.
 		mustFence: !identity.WriteID.IsZero(),
 	}
-	info, err := c.commitUpload(request, write)
-	// The commit refuses a part that was replaced after it was listed. The replacement may have the same ETag.
-	for tryCount := 1; errors.Is(err, objectio.ErrInvalidPart) && tryCount < maxCompletionTries; tryCount++ {
-		info, err = c.commitUpload(request, write)
-	}
+	info, err := c.commitUploadWithRetries(request, write)
 	if err != nil {
-		info, err = c.findFirstCompletion(write, otherIdentity, err)
+		info, err = c.resolveCompletion(request, write, otherIdentity, err)
 	}
 	if errors.Is(err, objectio.ErrInvalidPart) {
 		return apierror.SlowDown.Errorf("a part was replaced during each of %d tries to commit", maxCompletionTries)
@@ -90,33 +85,13 @@ func (c *call) completeUpload() error {
 		checksumElements: newChecksumElements(info.SystemMetadata)})
 }
 
-// deriveCompletionIdentities makes every repetition of the request the same write, whichever SDK call it belongs to.
-// Callers that may not overwrite the key have an identity of their own, since their refusal is recorded.
-// other is that of the other kind of caller. At most one of the two commits, because that closes the upload.
-func (c *call) deriveCompletionIdentities(fingerprint string) (own, other objectio.Identity) {
-	writer := c.deriveIdentity(c.getUploadID(), fingerprint)
-	creator := c.deriveIdentity(c.getUploadID(), fingerprint, "create")
-	mayOverwrite := c.grants.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(c.key)) == nil
-	if mayOverwrite {
-		return writer, creator
+func (c *call) commitUploadWithRetries(request *completion, write repeatableWrite) (objectio.ObjectInfo, error) {
+	info, err := c.commitUpload(request, write)
+	// The commit refuses a part that was replaced after it was listed. The replacement may have the same ETag.
+	for tryCount := 1; errors.Is(err, objectio.ErrInvalidPart) && tryCount < maxCompletionTries; tryCount++ {
+		info, err = c.commitUpload(request, write)
 	}
-	return creator, writer
-}
-
-// findFirstCompletion is findFirstResult, but also finds a commit under otherIdentity, which may be zero.
-func (c *call) findFirstCompletion(
-	write repeatableWrite, otherIdentity objectio.Identity, tryErr error,
-) (objectio.ObjectInfo, error) {
-	if errors.Is(tryErr, objectio.ErrUploadNotFound) && (otherIdentity != objectio.Identity{}) {
-		outcome, err := c.Client.GetOutcome(c.ctx, c.bucket, c.key, otherIdentity)
-		if err != nil {
-			return objectio.ObjectInfo{}, err
-		}
-		if outcome.Kind == objectio.OutcomeCommitted {
-			write.identity = otherIdentity
-		}
-	}
-	return c.findFirstResult(write, tryErr)
+	return info, err
 }
 
 func (r *s3Request) getObjectURL() string {

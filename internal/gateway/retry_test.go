@@ -122,3 +122,30 @@ func TestRetriedCopyReturnsFirstRefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestNewCompletionIsNotBoundByRefusalOfAnotherCall(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		part := []byte("part")
+		for _, caller := range []*fixture{f, f.withGrants(inboxCreateGrant), f.withUserAgent(cppSDKAgent)} {
+			f.put("/runs/inbox/key", nil)
+			upload := caller.stageUpload("/runs/inbox/key", [][]byte{part})
+			completeUpload := func(callName string) reply {
+				return caller.send("POST "+upload, formatCompletion(part), invocationHeader+callName, "If-None-Match: *")
+			}
+			completeUpload("first").requireStatus(http.StatusPreconditionFailed)
+			completeUpload("second").requireStatus(http.StatusPreconditionFailed)
+			f.deletePath("/runs/inbox/key")
+			completeUpload("first").requireStatus(http.StatusPreconditionFailed)
+			completeUpload("second").requireStatus(http.StatusPreconditionFailed)
+			f.requireAbsent("/runs/inbox/key")
+
+			committed := completeUpload("third").requireOK()
+			f.requireContent("/runs/inbox/key", part)
+			completeUpload("fourth").requireEqual(committed)
+			completeUpload("first").requireStatus(http.StatusPreconditionFailed)
+			f.put("/runs/inbox/key", nil)
+			completeUpload("third").requireEqual(committed)
+			completeUpload("fifth").requireError(http.StatusNotFound, "NoSuchUpload")
+		}
+	})
+}
