@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -174,12 +175,34 @@ func (c *call) deleteTargets(targets []deleteTarget, identity objectio.Identity)
 		return nil, err
 	}
 	// The delete of a key's newest entry makes the next version current, so the other targets must be gone by then.
+	refusalsByKey := indexVersionRefusals(entries)
 	return entries, runDeletes(c.ctx, len(targets), func(index int) error {
 		if !isDeferred[index] {
 			return nil
 		}
-		return c.recordDelete(&entries[index], targets[index], identity)
+		target := targets[index]
+		refusal, isRefused := refusalsByKey[target.Key]
+		if !isRefused {
+			return c.recordDelete(&entries[index], target, identity)
+		}
+		entries[index] = deleteEntry{
+			Key: refusal.Key, VersionID: string(target.VersionID), Code: refusal.Code,
+			Message: fmt.Sprintf("the key's newest entry is kept, because the delete of version %.64q was refused",
+				refusal.VersionID),
+		}
+		return nil
 	})
+}
+
+// indexVersionRefusals returns, by key, an entry whose permanent delete was refused.
+func indexVersionRefusals(entries []deleteEntry) map[string]deleteEntry {
+	refusalsByKey := map[string]deleteEntry{}
+	for _, entry := range entries {
+		if (entry.Code != "") && (entry.VersionID != "") {
+			refusalsByKey[string(entry.Key)] = entry
+		}
+	}
+	return refusalsByKey
 }
 
 // prepareNewestIDs returns a memoized findNewestID for each key of which targets name several versions.

@@ -122,3 +122,18 @@ func TestUndeleteKeepsTheResultOfPointInTimeReads(t *testing.T) {
 		require.Equal(f, expectedID, page.findElements("VersionId")[index])
 	})
 }
+
+func TestRefusedPurgeKeepsNewestDeleteMarker(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		require.NoError(f, f.store.UpdateBucket(f.Context(), bucket, client.BucketUpdate{Retention: new(time.Hour)}))
+		writer := f.withReadWriteKey()
+		versionID := writer.put("/runs/key", []byte("removed")).getVersionID()
+		markerID := writer.deletePath("/runs/key").getVersionID()
+		result := writer.send("POST /runs?delete", formatVersionDeletion("key", markerID, versionID)).requireOK()
+		require.Equal(f, []string{"AccessDenied", "AccessDenied"}, result.findElements("Code"))
+		f.requireAbsent("/runs/key")
+
+		require.Empty(f, writer.send("POST /runs?delete", formatVersionDeletion("key", markerID)).findElements("Code"))
+		f.requireContent("/runs/key", []byte("removed"))
+	})
+}
