@@ -111,7 +111,7 @@ func (c *call) copyObject() error {
 	info, err := c.storeCopy(source, options, write.requestDigest)
 	if err != nil {
 		c.response.removeUnconfirmedSourceVersionID(source)
-		info, err = c.findFirstResult(write, err)
+		info, err = c.findFirstResult(write, c.convertExpiredIdentity(err))
 	}
 	if err != nil {
 		return err

@@ -40,6 +40,7 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
+	c.limitDeletes(identity)
 	outcome, err := c.deleteKey(deletion{
 		DeleteOptions: objectio.DeleteOptions{Identity: identity, Condition: condition},
 		key:           c.key,
@@ -137,6 +138,7 @@ func (c *call) deleteObjects() error {
 	if err != nil {
 		return err
 	}
+	c.limitDeletes(identity)
 	entries, err := c.deleteTargets(request.Objects, identity)
 	if err != nil {
 		return err

@@ -100,6 +100,10 @@ type call struct {
 	ctx      context.Context
 	response *responseWriter
 	id       string
+	// startTime has a monotonic reading.
+	startTime time.Time
+	// identityDeadline is set for a put, copy or delete with a derived identity, which must not commit later.
+	identityDeadline time.Time
 
 	// ticket and grants are set once the request is authenticated.
 	ticket admissionTicket
@@ -109,18 +113,17 @@ type call struct {
 }
 
 func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	startTime := time.Now()
 	c := &call{
 		gateway: g, ctx: request.Context(), s3Request: s3Request{request: request, operation: &unknownOperation},
 		response: &responseWriter{ResponseWriter: response, request: request, timeout: writeBlockTimeout},
-		id:       strconv.FormatUint(rand.Uint64()|1<<63, 16),
+		id:       strconv.FormatUint(rand.Uint64()|1<<63, 16), startTime: time.Now(),
 	}
 	defer c.logPanic()
 	c.response.setHeader(requestIDHeader, c.id)
 	err := c.serve()
 	c.reportRequestRefusal(err)
 	if c.response.hasBodyTimedOut {
-		c.reportError(errBodyTimeout)
+		c.reportError(c.convertExpiredIdentity(errBodyTimeout))
 	} else if err != nil {
 		// After an error in mid-body the response is short, so the server closes the connection.
 		isInterrupted := (c.response.status != 0) && !c.response.isDocumentPending
@@ -130,7 +133,7 @@ func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		}
 	}
 	g.requestCount.WithLabelValues(c.operation.name, strconv.Itoa(c.response.status)).Inc()
-	g.requestDuration.WithLabelValues(c.operation.name).Observe(time.Since(startTime).Seconds())
+	g.requestDuration.WithLabelValues(c.operation.name).Observe(time.Since(c.startTime).Seconds())
 }
 
 // logPanic must be deferred. net/http would log a panic at the debug level, like a failed connection.
@@ -206,7 +209,7 @@ func (c *call) serve() error {
 	c.ctx, unansweredWrites = routing.WithProposalDeadlines(c.ctx)
 	c.response.prepareTransfer()
 	mayIssueWrongIDs := c.newClockCheck().mayIssueWrongIDs()
-	err = c.runOperation()
+	err = c.convertExpiredIdentity(c.runOperation())
 	if (err != nil) && (convertError(err).Code.Status >= http.StatusInternalServerError) {
 		// A write that failed must not replace one that starts after the response.
 		waitErr := unansweredWrites.WaitForDeadlines(c.ctx)

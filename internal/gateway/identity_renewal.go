@@ -15,8 +15,8 @@ const attemptHeader = "Amz-Sdk-Request"
 
 // identityRenewal keeps a derived identity usable during an upload, which may outlast write_id_retention.
 //
-// Invariant: if the shard has held an outcome of the identity since the request began, it drops that no earlier than it
-// starts to refuse identity.IssuedAt. journal/bugs/slow-retry-commits-twice.md has the argument.
+// Invariant: if the shard has held an outcome of the identity since the request began, it drops that only after
+// deadline, or once it refuses identity.IssuedAt. journal/bugs/slow-retry-commits-twice.md has the argument.
 type identityRenewal struct {
 	client      *objectio.Client
 	wallClock   func() time.Time
@@ -27,19 +27,22 @@ type identityRenewal struct {
 	identity objectio.Identity
 	// renewedAt is identity.IssuedAt on the monotonic clock.
 	renewedAt time.Time
+	deadline  time.Time
 }
 
 // renewIdentityDuring calls upload, and returns the issue time for the commit that follows.
-// It is zero unless identity is derived.
+// It is zero unless identity is derived. In that case it also sets c.identityDeadline.
 func (c *call) renewIdentityDuring(identity objectio.Identity, upload func() error) (issuedAt time.Time, err error) {
 	if identity.IdempotencyKey == "" {
 		return time.Time{}, upload()
 	}
+	retention := c.getWriteIDRetention()
 	r := &identityRenewal{
-		client: c.Client, wallClock: c.WallClock, bucket: c.bucket, key: c.key,
-		retention: time.Duration(c.Router.View().Settings().GetWriteIdRetentionMs()) * time.Millisecond,
-		identity:  identity, renewedAt: time.Now().Add(-c.WallClock().Sub(identity.IssuedAt)),
+		client: c.Client, wallClock: c.WallClock, bucket: c.bucket, key: c.key, retention: retention,
+		identity: identity, renewedAt: time.Now().Add(-c.WallClock().Sub(identity.IssuedAt)),
+		deadline: computeIdentityDeadline(c.startTime, retention),
 	}
+	defer func() { c.identityDeadline = r.deadline }()
 	// No outcome precedes the signature of a first try.
 	attempt, _, _ := strings.Cut(c.request.Header.Get(attemptHeader), ";")
 	if attempt != "attempt=1" {
@@ -104,6 +107,7 @@ func (r *identityRenewal) renewIdentity(ctx context.Context) error {
 	if r.isRenewable() {
 		r.identity = renewed
 		r.renewedAt = startTime
+		r.deadline = computeIdentityDeadline(startTime, r.retention)
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ func (c *call) storeObject(
 	verified.Receipt = encodeReceipt(proposed, verified.ETag, verified.SystemMetadata)
 	writerID := c.identifyReader().computeWriterID()
 	request := objectio.CommitRequest{CommitOptions: verified, ReaderID: writerID, IssuedAt: issuedAt}
-	result, err := c.Client.CommitStaged(c.ctx, staged, request)
+	result, err := c.Client.CommitStaged(c.newCommitContext(), staged, request)
 	if err == nil {
 		// A retry reports its own checksum, also if the stored one is unreadable.
 		result.SystemMetadata = verified.SystemMetadata

@@ -103,7 +103,8 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (objectio.Ob
 		}
 	}
 	// A native writer chooses its own receipt, so the status is checked.
-	isRefusal := (outcome.Kind == objectio.OutcomeAborted) && (recorded.RefusalStatus/100 == 4)
+	isRefusal := (outcome.Kind == objectio.OutcomeAborted) &&
+		((recorded.RefusalStatus/100 == 4) || (recorded.RefusalStatus == apierror.WriteOutcomeUnknown.Status))
 	hasOtherRefusal := isRefusal && (recorded.RefusalCode != code.Name)
 	switch {
 	case (outcome.Kind == objectio.OutcomePreconditionFailed) && (code != apierror.AccessDenied):
@@ -123,7 +124,10 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (objectio.Ob
 
 // fetchFirstOutcome records code as the write's result if it is a refusal that must be fenced, and is the first one.
 func (c *call) fetchFirstOutcome(write repeatableWrite, code apierror.Code) (objectio.Outcome, error) {
-	if !write.mustFence || (code.Status >= http.StatusInternalServerError) {
+	if code == apierror.WriteOutcomeUnknown {
+		// A long copy has sent status 200 already, and SDKs retry any error that follows it.
+		write.identity.IssuedAt = c.WallClock()
+	} else if !write.mustFence || (code.Status >= http.StatusInternalServerError) {
 		return c.Client.GetOutcome(c.ctx, c.bucket, c.key, write.identity)
 	}
 	refusal := receipt{RequestDigest: write.requestDigest, RefusalCode: code.Name, RefusalStatus: code.Status}

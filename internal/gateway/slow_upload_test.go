@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 	"time"
 
@@ -13,10 +12,11 @@ import (
 )
 
 const (
-	shortRetention = 16 * time.Second
-	slowContent    = "ACGTAC"
-	firstTryHeader = "Amz-Sdk-Request: attempt=1; max=3"
-	retryHeader    = "Amz-Sdk-Request: attempt=2; max=3"
+	shortRetention       = 16 * time.Second
+	unknownOutcomeStatus = 520
+	slowContent          = "ACGTAC"
+	firstTryHeader       = "Amz-Sdk-Request: attempt=1; max=3"
+	retryHeader          = "Amz-Sdk-Request: attempt=2; max=3"
 )
 
 func runWithRetention(t *testing.T, retention time.Duration, test func(*fixture)) {
@@ -92,7 +92,48 @@ func TestSlowTryFailsAfterGapInRenewals(t *testing.T) {
 		}
 		time.Sleep(2 * shortRetention)
 		f.cluster.Network.Heal()
-		slow.finishSlowPut(2 * shortRetention).requireStatus(http.StatusInternalServerError)
+		slow.finishSlowPut(2*shortRetention).requireError(unknownOutcomeStatus, "WriteOutcomeUnknown")
 		require.Equal(f, version, f.requireContent("/runs/reads", []byte(slowContent)).getVersion())
+	})
+}
+
+// The shard would still accept the try's issue time, which may exceed the date of an outcome that it has just dropped.
+func TestTryDoesNotCommitHalfARetentionAfterLastRenewal(t *testing.T) {
+	runWithRetention(t, shortRetention, func(f *fixture) {
+		slow := f.startSlowPut(retryHeader)
+		time.Sleep(time.Second)
+		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			f.cluster.Network.Block(f.cluster.ListNodes(config.RoleGateway)[0].Config.Name, node.Config.Name)
+		}
+		time.Sleep(shortRetention / 2)
+		f.cluster.Network.Heal()
+		slow.finishSlowPut(0).requireError(unknownOutcomeStatus, "WriteOutcomeUnknown")
+		f.requireAbsent("/runs/reads")
+	})
+}
+
+func TestDelayedDeleteDoesNotCommitHalfARetentionAfterItsStart(t *testing.T) {
+	runWithRetention(t, shortRetention, func(f *fixture) {
+		f.put("/runs/reads", []byte("later"))
+		body := []byte("<Delete><Object><Key>reads</Key></Object></Delete>")
+		slow := f.dial().sendHeader("POST /runs?delete", invocationHeader, fmt.Sprint("Content-Length: ", len(body)))
+		time.Sleep(shortRetention/2 + time.Second)
+		slow.sendBytes(body).receive().requireError(unknownOutcomeStatus, "WriteOutcomeUnknown")
+		f.requireContent("/runs/reads", []byte("later"))
+	})
+}
+
+func TestRetryOfCopyWithUnknownOutcomeDoesNotCommit(t *testing.T) {
+	runWithRetention(t, shortRetention, func(f *fixture) {
+		f.put("/runs/source", []byte("source"))
+		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			f.cluster.Network.Block(f.cluster.ListNodes(config.RoleGateway)[0].Config.Name, node.Config.Name)
+		}
+		time.AfterFunc(shortRetention/2+time.Second, f.cluster.Network.Heal)
+		for _, tryHeader := range []string{firstTryHeader, retryHeader} {
+			f.send("PUT /runs/reads", nil, sourceHeader, invocationHeader, tryHeader).
+				requireError(unknownOutcomeStatus, "WriteOutcomeUnknown")
+		}
+		f.requireAbsent("/runs/reads")
 	})
 }

@@ -150,13 +150,26 @@ func (c *Client) cancelOnClose(ctx context.Context) (context.Context, context.Ca
 	}
 }
 
-// LimitStep bounds one step by Config.Timeout, unless ctx has a deadline.
+type stepDeadlineKey struct{}
+
+// WithStepDeadline ends each step of the returned context by deadline. Unlike a context's deadline, that does not
+// replace Config.Timeout.
+func WithStepDeadline(ctx context.Context, deadline time.Time) context.Context {
+	return context.WithValue(ctx, stepDeadlineKey{}, deadline)
+}
+
+// LimitStep bounds one step by Config.Timeout and WithStepDeadline, unless ctx has a deadline.
 func (c *Client) LimitStep(ctx context.Context) (context.Context, context.CancelFunc) {
 	_, hasDeadline := ctx.Deadline()
 	if hasDeadline {
 		return ctx, func() {}
 	}
-	return context.WithTimeout(ctx, c.timeout)
+	deadline := time.Now().Add(c.timeout)
+	stepDeadline, isSet := ctx.Value(stepDeadlineKey{}).(time.Time)
+	if isSet && stepDeadline.Before(deadline) {
+		deadline = stepDeadline
+	}
+	return context.WithDeadline(ctx, deadline)
 }
 
 // GetSettings requires that a bucket has been resolved, which implies a map.

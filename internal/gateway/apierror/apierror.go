@@ -60,7 +60,11 @@ var (
 	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
 	SignatureDoesNotMatch             = Code{"SignatureDoesNotMatch", http.StatusForbidden}
 	SlowDown                          = Code{"SlowDown", http.StatusServiceUnavailable}
+	WriteOutcomeUnknown               = Code{"WriteOutcomeUnknown", statusUnknownOutcome}
 )
+
+// statusUnknownOutcome is a server error that the AWS SDKs do not retry, unlike 500, 502, 503, 504 and 509.
+const statusUnknownOutcome = 520
 
 func (c Code) Error() string { return c.Name }
 
