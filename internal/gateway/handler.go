@@ -57,6 +57,7 @@ type gateway struct {
 	limits          *loadLimits
 	pipelineSlots   chan struct{}
 	refusals        *refusalReporter
+	policies        policyConfirmations
 	smallReads      sharedread.Group[contentRange]
 	requestCount    *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec

@@ -27,7 +27,16 @@ type versioningDocument struct {
 }
 
 func (c *call) getVersioning() error {
-	info, err := c.getAuthorizedBucket()
+	// This updates the cached map.
+	_, err := c.getAuthorizedBucket()
+	if err != nil {
+		return err
+	}
+	view := c.Router.View()
+	bucket, err := objectio.FindBucket(view, c.bucket)
+	if err == nil {
+		err = c.policies.confirmPolicy(c.Client, view, bucket)
+	}
 	if err != nil {
 		return err
 	}
@@ -36,7 +45,7 @@ func (c *call) getVersioning() error {
 		namespace
 	}
 	for status, versioning := range versioningByStatus {
-		if versioning == info.Versioning {
+		if versioning == objectio.Versioning(bucket.RetentionPolicy.GetEffectiveVersioning()) {
 			response.Status = status
 		}
 	}

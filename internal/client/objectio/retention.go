@@ -96,7 +96,19 @@ func (c *Client) syncBucket(ctx context.Context, name string) error {
 	if (sync.MinPolicyEpoch == 0) && (sync.MinBucketEpoch == 0) {
 		return nil
 	}
-	command := &protocol.Command{BucketId: bucket.Id, Operation: &protocol.Command_SyncBucket{SyncBucket: sync}}
+	return c.proposeBucketSync(ctx, view, bucket.Id, sync)
+}
+
+// ConfirmRetentionPolicy returns once every shard applies the retention policy of bucket, or a later one.
+func (c *Client) ConfirmRetentionPolicy(ctx context.Context, view *clustermap.View, bucket *protocol.Bucket) error {
+	sync := &protocol.SyncBucket{MinPolicyEpoch: bucket.GetRetentionPolicy().GetEpoch()}
+	return WrapError("confirm the versioning of", bucket.Name, "", c.proposeBucketSync(ctx, view, bucket.Id, sync))
+}
+
+func (c *Client) proposeBucketSync(
+	ctx context.Context, view *clustermap.View, bucketID protocol.BucketID, sync *protocol.SyncBucket,
+) error {
+	command := &protocol.Command{BucketId: bucketID, Operation: &protocol.Command_SyncBucket{SyncBucket: sync}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSyncs)
 	for _, shardID := range ListShardIDs(view.Settings().ShardCount) {
