@@ -53,3 +53,51 @@ func TestKnownIssueReaderContinuesInOtherVersionAfterIdleTimeout(t *testing.T) {
 		f.requireMissedOverwrite("after a pause of an hour, a range had another version", laterRange)
 	})
 }
+
+func TestKnownIssueSecondMcProcessLetsSelfCopyRestoreOldVersion(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		mc := f.withUserAgent(mcAgent)
+		f.setVersioning("Enabled").requireOK()
+		f.overwriteSmallKey(1)
+		versionID := mc.send("HEAD /runs/key", nil).requireOK().getVersionID()
+		f.overwriteSmallKey(2)
+		mc.send("GET /runs?versions", nil).requireOK()
+		status := mc.copyOwnVersion(versionID).status
+		require.Contains(f, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
+		testutil.RequireKnownIssue(f.T, status == http.StatusOK, "after another mc's listing, a copy undid a put")
+	})
+}
+
+func TestKnownIssueUnrecognizedMcDeletesTruncatedSource(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		mc := f.withUserAgent("storage-tool/1.0")
+		f.overwriteSmallKey(1)
+		mc.send("HEAD /runs/key", nil).requireOK()
+		mc.requireContent("/runs/key", f.overwriteKey())
+		testutil.RequireKnownIssue(f.T, len(mc.deleteInBatch("key")) == 0, "mc mv deleted a source that had grown")
+	})
+}
+
+func TestKnownIssueCompletionWithoutInvocationIDGetsEarlierRefusal(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		part := []byte("part")
+		f.put("/runs/key", nil)
+		upload := f.stageUpload("/runs/key", [][]byte{part})
+		f.send("POST "+upload, formatCompletion(part), "If-None-Match: *").requireStatus(http.StatusPreconditionFailed)
+		f.deletePath("/runs/key")
+		status := f.send("POST "+upload, formatCompletion(part), "If-None-Match: *").status
+		require.Contains(f, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
+		testutil.RequireKnownIssue(f.T, status != http.StatusOK, "a completion got 412 for an absent key")
+	})
+}
+
+func TestKnownIssueRetryAfterRetentionCommitsAgain(t *testing.T) {
+	runWithRetention(t, shortRetention, func(f *fixture) {
+		f.put("/runs/key", []byte("first"), invocationHeader, firstTryHeader)
+		later := f.put("/runs/key", []byte("later"))
+		time.Sleep(4 * shortRetention)
+		f.send("PUT /runs/key", []byte("first"), invocationHeader, retryHeader)
+		isReplaced := f.send("HEAD /runs/key", nil).requireOK().getVersion() != later.getVersion()
+		testutil.RequireKnownIssue(f.T, isReplaced, "a retry after write_id_retention replaced a later put")
+	})
+}

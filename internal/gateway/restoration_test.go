@@ -53,3 +53,18 @@ func TestMcRestoresSelectedVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestMultipartSelfCopyOfMcNeedsSecondSelection(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		mc := f.withUserAgent(mcAgent)
+		f.setVersioning("Enabled").requireOK()
+		versionID := f.put("/runs/key", []byte("old")).getVersionID()
+		f.put("/runs/key", []byte("new"))
+		upload := mc.createUpload("/runs/key")
+		for _, expectedStatus := range []int{http.StatusPreconditionFailed, http.StatusOK} {
+			mc.send("HEAD /runs/key?versionId="+versionID, nil).requireOK()
+			mc.send("PUT "+upload+"&partNumber=1", nil, "X-Amz-Copy-Source: runs/key?versionId="+versionID).
+				requireStatus(expectedStatus)
+		}
+	})
+}

@@ -130,7 +130,8 @@ func TestNewCompletionIsNotBoundByRefusalOfAnotherCall(t *testing.T) {
 			f.put("/runs/inbox/key", nil)
 			upload := caller.stageUpload("/runs/inbox/key", [][]byte{part})
 			completeUpload := func(callName string) reply {
-				return caller.send("POST "+upload, formatCompletion(part), invocationHeader+callName, "If-None-Match: *")
+				callHeader := invocationHeader + callName
+				return caller.send("POST "+upload, formatCompletion(part), callHeader, "If-None-Match: *")
 			}
 			completeUpload("first").requireStatus(http.StatusPreconditionFailed)
 			completeUpload("second").requireStatus(http.StatusPreconditionFailed)
