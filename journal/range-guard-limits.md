@@ -114,8 +114,8 @@ These are the requests of mc 2025-08-13. The copy has the same headers in all th
 | Treat the copy as a continuation of the last HEAD | It misses HEAD; W; HEAD, the copy. It refuses `mc stat K`; W; `mc cp --rewind` |
 | Serve the copy only after a HEAD of V or a listing of versions | HEAD, HEAD; W; HEAD of V, HEAD; the copy. Either two `mc stat --no-list` precede a restoration, or they run, one with `--version-id`, while `mc cp --attr` is between its HEADs and its copy |
 
-The second fix ends the case of a single process, and leaves that of two, like the first row of the first table. It needs a new kind of session for each listed version. If that session is lost,
-the gateway must refuse a restoration, or serve the stale copy. The overwritten put stays a noncurrent version, so [no data is destroyed](bugs/mc-self-copy-lost-write.md).
+The second fix ends the case of a single process, and leaves that of two, like the first row of the first table. Unlike the other fixes of this section, it was [built later](bugs/mc-self-copy-after-overwrite.md).
+If its session is lost, the gateway refuses a restoration. The overwritten put stays a noncurrent version, so [no data is destroyed](bugs/mc-self-copy-lost-write.md).
 
 ## Lost sessions were no such cases
 

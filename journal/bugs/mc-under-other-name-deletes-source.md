@@ -15,3 +15,5 @@ have the fixed name `mc-mirror`, and stay unchecked.
 **Cost.** Another program that sends such a version through minio-go gets mc's rules too.
 
 **Test.** `TestMoveOfMcKeepsChangedSourceUnderAnyProgramName`.
+
+[A later fix](unrecognized-mc-deletes-source.md) removes the exemption, and recognizes other builds.

@@ -20,14 +20,14 @@ the shard does not drop it while it accepts the current issue time T.
 
 - It existed at the renewal that set T. That renewal resolved the ID with T, so the row's time is at least T, and the horizon that drops the row also refuses T.
 - It was recorded after that renewal's query began. Then the row has at least the time of the shard's last tick, which may precede T by one tick interval. The next renewal extends it.
-  If all renewals fail for a whole retention period, a commit within that last interval is exposed, as is that of any writer whose clock is so far ahead.
+  If all renewals fail for a whole retention period, a commit within that last interval is exposed, as is that of any writer whose clock is so far ahead. [A deadline](paused-retry-commits-twice.md) now ends such a try.
 - It cannot have been recorded and dropped between two renewals, since they are less than half a period apart. No outcome precedes the signature of a first try, which counts as the first renewal.
 
 The commit itself is unchanged, and so compares the content with the recorded outcome. Servers of v0.4.0 have all that this needs.
 
 **Rejected.** Answering from the outcome without a commit: it has no ETag, and a retry with other bytes would get 200. A query before every put: it would add a read to each small put of an SDK.
 
-**Limits.** The start of a delete or a completion is the end of its XML body. If the outcome expires between the query and the resolve, that try gets 500, and the ID is aborted.
+**Limits.** The start of a delete or a completion is the end of its XML body. If the outcome expires between the query and the resolve, that try fails, and the ID is aborted.
 
 **Cost.** A read for each retry, and a log entry if it finds an outcome. Nothing for a first try that is shorter than 3 hours, at the default retention. Only the key's shard takes part.
 
