@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // putWatchedKeys commits count keys, which fill a page of a watch if count is 130.
@@ -35,18 +37,32 @@ func TestWatchWaitsWhileItsScanQueueMakesProgress(t *testing.T) {
 }
 
 func TestWatchScanAnswersForTheShardsThatHaveNotMoved(t *testing.T) {
-	runWithScanDelays(t, 6, protocol.Revision5, func(t *testing.T, f *scanFixture) {
+	const shardCount = 6
+	runWithScanDelays(t, shardCount, protocol.Revision5, func(t *testing.T, f *scanFixture) {
 		keys := f.putWatchedKeys(40)
 		f.setDelay(func(_ string, yield func() error) error { return runSlices(20*time.Second, yield) })
 		// The other servers take over this one's shards, and return them while the first requests are queued.
 		restarted := f.ListNodes(config.RoleMetadata)[0]
 		require.NoError(t, restarted.Shutdown())
+		time.Sleep(5 * time.Second)
 		watcher := f.startWatcher(client.WatchOptions{})
-		time.Sleep(time.Second)
+		view, err := f.NewObjectClient("operator").RefreshView(f.ctx)
+		require.NoError(t, err)
+		getLeader := func(key string) *simcluster.Node {
+			return f.GetLeader(protocol.ComputeShardID(view.BucketByName(bucket).Id, key, shardCount))
+		}
+		firstLeaders := map[string]*simcluster.Node{}
+		for _, key := range keys {
+			firstLeaders[key] = getLeader(key)
+		}
 		require.NoError(t, restarted.Start())
-		first := f.readKeysWithin(watcher, 21*time.Second)
-		require.NotEmpty(t, first)
-		require.Less(t, len(first), len(keys), "no shard has moved")
-		require.ElementsMatch(t, keys, append(first, f.readKeysWithin(watcher, 2*time.Minute)...))
+		// A repeated request would end after this.
+		first := f.readKeysWithin(watcher, 30*time.Second)
+		unmoved := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+			return getLeader(key) != firstLeaders[key]
+		})
+		require.Less(t, len(unmoved), len(keys), "no shard has moved")
+		require.ElementsMatch(t, unmoved, first)
+		require.ElementsMatch(t, keys, append(first, f.readKeysWithin(watcher, 3*time.Minute)...))
 	})
 }

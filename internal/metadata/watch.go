@@ -244,7 +244,9 @@ func (q *watchQuery) readEvents(ctx context.Context, windows []changelog.Window)
 
 // advancePosition selects the cheapest source that covers position. It reads the window at once, and adds the position
 // to scan for a history or for the current keys.
-func (q *watchQuery) advancePosition(position *protocol.WatchPosition, window *changelog.Window, scan *watchScan) error {
+func (q *watchQuery) advancePosition(
+	position *protocol.WatchPosition, window *changelog.Window, scan *watchScan,
+) error {
 	if position.ScanKey != "" {
 		scan.keyPositions = append(scan.keyPositions, position)
 		return nil

@@ -68,13 +68,14 @@ func (s *watchScan) recordRowCount() {
 // throughout. The other shards keep their turn in the queue, and the next request gets the redirect.
 func (s *watchScan) readShard(position *protocol.WatchPosition, advance func(*shard.Shard) error) error {
 	read := s.server.shards[position.ShardId].beginRead()
-	if read.checkResult(nil) != nil {
+	hasLed := func() bool { return read.checkResult(nil) == nil }
+	if !hasLed() {
 		return nil
 	}
 	previous := position.CloneVT()
 	eventCount := len(s.response.Events)
 	err := advance(read.machine)
-	if read.checkResult(nil) == nil {
+	if hasLed() {
 		return err
 	}
 	s.response.Events = s.response.Events[:eventCount]
@@ -88,7 +89,9 @@ func (s *watchScan) readHistories() error {
 		if s.isPageFull() {
 			break
 		}
-		err := s.readShard(history.position, func(machine *shard.Shard) error { return s.readHistory(machine, history) })
+		err := s.readShard(history.position, func(machine *shard.Shard) error {
+			return s.readHistory(machine, history)
+		})
 		if err != nil {
 			return err
 		}

@@ -58,3 +58,6 @@ The times of puts were not measured.
 `TestCatchingUpReadsTheSameRowsInABucketOfTenTimesTheSize` counts rows with 2 and with 20 runs of 100 files. A watcher's restart and a server's each read one row for the missed run. Before, they read every key.
 `TestWatchersAgreeWithModelAcrossFaultsAndTheUpgrade` checks the reports against the results of the writes, across restarts, power losses, failovers and snapshots.
 The others are in `watch_catch_up_test.go`, `watch_queue_test.go` and `commit_history_test.go`.
+
+On real processes, 6,000 watchers of 400,000 objects read no row after a restart, and neither did 1,000 beside 153 publishes of 20,000 files to another bucket.
+Watchers and cursor files of v0.5.0 reported each of 10 runs once, across a rolling upgrade and a restart of all servers. Each is one run.

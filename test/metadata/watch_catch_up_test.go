@@ -236,7 +236,7 @@ func TestCancelledWatchRequestsEndOnTheirServers(t *testing.T) {
 // A suspension stops the monotonic clock. All hosts share that clock here, so the run is committed before the call,
 // and the wall clock then shows that the call began before that.
 func TestSkipExistingCountsASuspensionOfItsMachine(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
 		time.Sleep(10 * time.Second)
 		f.putEmptyRun("existing")
 		var wallOffset atomic.Int64

@@ -29,10 +29,7 @@ func TestEachRuleOfWatchCatchUpHasAFailingTest(t *testing.T) {
 			"./test/metadata", "TestCursorFromBeforeTheCommitHistoryMissesNothing",
 		},
 		"moved-shard-fails-no-other": {
-			substitution{scanPath, "!= nil {\n\t\treturn nil\n\t}\n\tprevious", `!= nil {
-				return read.checkResult(nil)
-			}
-			previous`},
+			substitution{scanPath, "!hasLed() {\n\t\treturn nil", "!hasLed() {\n\t\treturn read.checkResult(nil)"},
 			"./client", "TestWatchScanAnswersForTheShardsThatHaveNotMoved",
 		},
 		"long-poll-accepts-progress": {
