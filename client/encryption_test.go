@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -135,14 +136,19 @@ func TestUploadSpansTheChangeOfObjectLayout(t *testing.T) {
 	})
 }
 
-// layoutChangeReader is empty, and raises the object layout when it is read, without a refresh of any client's map.
+// layoutChangeReader is empty, and raises the object layout when it is read. The host "writer" gets the new map only
+// half a second after the read.
 type layoutChangeReader struct{ *fixture }
 
 func (r layoutChangeReader) Read([]byte) (int, error) {
+	for _, node := range r.ListNodes(config.RoleMetadata) {
+		r.Network.Block(node.Config.Name, "writer")
+	}
 	_, err := admin.UpdateSettings(r.ctx, r.NewRouter("operator"), func(settings *protocol.Settings) {
 		settings.ObjectLayout = protocol.ObjectLayout2
 	})
-	time.Sleep(3 * time.Second)
+	time.Sleep(2 * time.Second)
+	time.AfterFunc(500*time.Millisecond, r.Network.Heal)
 	return 0, cmp.Or(err, io.EOF)
 }
 
@@ -153,13 +159,35 @@ func TestRunningPutEncryptsAfterTheChangeOfObjectLayout(t *testing.T) {
 			runInConfiguredCluster(t, useObjectLayout1, func(t *testing.T, f *fixture) {
 				before, after := make([]byte, earlierSize), repeatMarker(marker, 300_000)
 				source := io.MultiReader(bytes.NewReader(before), layoutChangeReader{f}, bytes.NewReader(after))
-				_, err := f.store.Put(f.ctx, bucket, "key", source, client.PutOptions{})
+				_, err := f.NewClient("writer").Put(f.ctx, bucket, "key", source, client.PutOptions{})
 				require.NoError(t, err)
 				f.requireContent("key", append(before, after...))
 				require.False(t, f.isOnStorageDisk(marker))
 			})
 		})
 	}
+}
+
+func TestShardRefusesNewPlaintextInObjectLayout2(t *testing.T) {
+	runInConfiguredCluster(t, useObjectLayout1, func(t *testing.T, f *fixture) {
+		stageObject := func(key string) *client.StagedObject {
+			source := bytes.NewReader(make([]byte, 100_000))
+			staged, err := f.store.Stage(f.ctx, bucket, key, source, client.PutOptions{})
+			require.NoError(t, err)
+			return staged
+		}
+		early, late := stageObject("early"), stageObject("late")
+		committed, err := early.Commit(f.ctx, client.CommitOptions{})
+		require.NoError(t, err)
+		f.raiseObjectLayout()
+
+		_, err = late.Commit(f.ctx, client.CommitOptions{})
+		require.ErrorIs(t, err, client.ErrAttemptExpired)
+		require.ErrorContains(t, err, "not encrypted")
+		repeated, err := early.Commit(f.ctx, client.CommitOptions{})
+		require.NoError(t, err)
+		require.Equal(t, committed.Version, repeated.Version)
+	})
 }
 
 // A client of v0.4.0 sends no accepts_spans.

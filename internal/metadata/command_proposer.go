@@ -66,7 +66,6 @@ func (p *commandProposer) proposeRequest(request *protocol.ProposeRequest, done 
 	p.proposeClientCommand(request, func(result *protocol.CommandResult, err error) {
 		if err == nil {
 			err = protocol.CheckAcceptsSpans(command.GetExtendRead().GetAcceptsSpans(), result.Lookup)
-			p.countPlaintextStripe(command, result)
 		}
 		if write != nil {
 			p.recordWrite(write, time.Since(startTime), result.GetOutcome(), err)
@@ -153,14 +152,10 @@ func (p *commandProposer) proposeCommandBefore(
 	})
 }
 
-// countPlaintextStripe counts a stripe that an applied command has accepted unencrypted, in spite of the layout.
-func (p *commandProposer) countPlaintextStripe(command *protocol.Command, result *protocol.CommandResult) {
-	span := cmp.Or(command.GetCommit().GetSpan(), command.GetAttachAttempt().GetSpan())
-	isAccepted := (result.Outcome == nil) || ((result.Outcome.Version != 0) && !result.IsReplayed)
-	if (command.ObjectLayout >= protocol.ObjectLayout2) && (getStagedStripe(command) != nil) && (span == nil) &&
-		isAccepted && !command.IsBatch() {
-		p.metrics.plaintextStripes.Inc()
-	}
+// hasPlaintextStripe reports whether command has a staged stripe without an encrypted span. A pack always has spans.
+func hasPlaintextStripe(command *protocol.Command) bool {
+	stripe := cmp.Or(command.GetCommit().GetStripe(), command.GetAttachAttempt().GetStripe())
+	return (stripe != nil) && (cmp.Or(command.GetCommit().GetSpan(), command.GetAttachAttempt().GetSpan()) == nil)
 }
 
 func getStagedStripe(command *protocol.Command) *protocol.Stripe {
@@ -169,7 +164,7 @@ func getStagedStripe(command *protocol.Command) *protocol.Stripe {
 	)
 }
 
-// checkStoragePolicy checks a valid command against the parity count and the placement rule.
+// checkStoragePolicy checks a valid command against the parity count, the object layout and the placement rule.
 // If the verdict depends on a part of the map that can change, it also returns a command that fences the write.
 // Inline data is limited only by MaxInlineBytes, since its put may have begun under a higher inline_limit.
 func checkStoragePolicy(view *clustermap.View, command *protocol.Command) (fence *protocol.Command, violation error) {
@@ -179,7 +174,8 @@ func checkStoragePolicy(view *clustermap.View, command *protocol.Command) (fence
 		return nil, nil
 	}
 	violation = cmp.Or(placement.ValidateStripe(view, stripe.DiskIds), placement.CheckReplaced(view, stripe.DiskIds),
-		placement.CheckReturned(view, stripe.DiskIds), settings.CheckParityCount(stripe))
+		placement.CheckReturned(view, stripe.DiskIds), settings.CheckParityCount(stripe),
+		settings.CheckEncryption(hasPlaintextStripe(command)))
 	if violation == nil || protocol.GetCode(violation) == protocol.Code_STALE_MAP {
 		return nil, violation
 	}
@@ -188,10 +184,13 @@ func checkStoragePolicy(view *clustermap.View, command *protocol.Command) (fence
 		// The client may have placed the stripe under the earlier labels, so it must stage it again.
 		violation = protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "%v", violation)
 	}
-	abort := &protocol.Command_AbortAttempts{
-		AbortAttempts: &protocol.AbortAttempts{AttemptIds: [][]byte{stripe.AttemptId}},
-	}
-	return &protocol.Command{Operation: abort}, violation
+	return newAbortCommand(stripe), violation
+}
+
+// newAbortCommand returns the command that aborts the attempt of stripe, unless the shard has accepted it.
+func newAbortCommand(stripe *protocol.Stripe) *protocol.Command {
+	abort := &protocol.AbortAttempts{AttemptIds: [][]byte{stripe.AttemptId}}
+	return &protocol.Command{Operation: &protocol.Command_AbortAttempts{AbortAttempts: abort}}
 }
 
 // proposeFenced handles a command that violates the present map. It may be the retry of one that passed under

@@ -36,7 +36,6 @@ type metrics struct {
 	lookupLatency    prometheus.Histogram
 	deletedFragments prometheus.Counter
 	deleteFailures   prometheus.Counter
-	plaintextStripes prometheus.Counter
 }
 
 // registerMetrics requires s.shards.
@@ -54,9 +53,6 @@ func (s *Server) registerMetrics() {
 		}),
 		deleteFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "delete_failures_total", Help: "Batches of fragment deletes that failed.",
-		}),
-		plaintextStripes: factory.NewCounter(prometheus.CounterOpts{
-			Name: prefix + "plaintext_stripes_total", Help: "Stripes that writers left unencrypted in object layout 2.",
 		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{

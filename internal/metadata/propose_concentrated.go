@@ -47,9 +47,3 @@ func (s *Server) scheduleConcentratedRequest(view *clustermap.View, call *rpc.Ca
 		s.scheduler.scheduleRequest(call, request)
 	})
 }
-
-// newAbortCommand returns the command that aborts the attempt of stripe, unless the shard has accepted it.
-func newAbortCommand(stripe *protocol.Stripe) *protocol.Command {
-	abort := &protocol.AbortAttempts{AttemptIds: [][]byte{stripe.AttemptId}}
-	return &protocol.Command{Operation: &protocol.Command_AbortAttempts{AbortAttempts: abort}}
-}

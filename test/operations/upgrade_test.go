@@ -142,7 +142,10 @@ func (d *deployment) raiseObjectLayout(releasedExecutable string) {
 		d.runSuccessfully("put", sourcePath, bucketName+"/encrypted")
 		assert.NotZero(t, d.runWithExecutable(releasedExecutable, "get", bucketName+"/encrypted", "-").ExitCode)
 	})
-	require.Zero(d.t, d.runWithExecutable(releasedExecutable, "put", sourcePath, bucketName+"/released").ExitCode)
+	d.waitUntil(func(t *assert.CollectT) {
+		output := d.runWithExecutable(releasedExecutable, "put", sourcePath, bucketName+"/released")
+		assert.Contains(t, output.Stderr, "the stripe is not encrypted")
+	})
 
 	requireContent := func(executable, key string) {
 		require.Zero(d.t, d.runWithExecutable(executable, "get", bucketName+"/"+key, outputPath).ExitCode, key)
@@ -151,10 +154,8 @@ func (d *deployment) raiseObjectLayout(releasedExecutable string) {
 		require.Equal(d.t, content, downloaded)
 		require.NoError(d.t, os.Remove(outputPath))
 	}
-	for _, key := range []string{"before", "released"} {
-		requireContent(releasedExecutable, key)
-		requireContent(testcluster.Executable, key)
-	}
+	requireContent(releasedExecutable, "before")
+	requireContent(testcluster.Executable, "before")
 	requireContent(testcluster.Executable, "encrypted")
 	// A range read checks no object checksum, so it would deliver ciphertext without an error.
 	refused := d.runWithExecutable(releasedExecutable, "get", "--range", "5-99", bucketName+"/encrypted", "-")

@@ -1,0 +1,22 @@
+# Writers stored plaintext long after encryption was enabled
+
+Found by a tester (a model). A put from a pipe, whose input came 20 s after `settings --object-layout 2`, stored it in plaintext. So did a client of v0.4.0.
+
+**Cause.** Only the writer's own map decided, and a put decided for each stripe before it read that stripe's bytes. A shard merely counted plaintext stripes.
+
+**Fix.** The servers enforce the layout, with `ATTEMPT_EXPIRED`:
+
+- A storage server refuses a fragment that its writer declares as plaintext. So those bytes reach no disk. The writer refreshes its map, and [encodes the stripe again](upload-across-coding-change.md) from memory.
+- A shard's leader refuses a commit or an attach of a plaintext stripe, whatever the writer's release. The counter of such stripes is gone.
+
+**Safety.** The leader's refusal takes the path of every storage rule: it aborts the attempt in the log, and proposes the command nevertheless. So a retry of a write that had committed keeps its outcome.
+No log entry changes.
+
+**Rejected.** A refresh of the map before each plaintext stripe would make every put of such a cluster depend on the control group.
+
+**Cost.** No request is added. A client of v0.4.0 can no longer write more than `inline_limit`. A stripe that was staged before the change and is committed after it is staged again, or fails if its source is a pipe or an S3 request.
+So does a running upload of v0.5.0, whose refused fragments stay on the disks until `stage_timeout`.
+
+**Limit.** Each server enforces the layout from when it has the new map, normally within a heartbeat.
+
+**Tests.** `TestRunningPutEncryptsAfterTheChangeOfObjectLayout`, `TestShardRefusesNewPlaintextInObjectLayout2`.
