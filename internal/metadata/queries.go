@@ -28,6 +28,9 @@ func (s *Server) authorizeBucket(
 		return clustermap.Scope{}, protocol.Errorf(protocol.Code_STALE_MAP,
 			"bucket ID %d is not in the cluster map at epoch %d", bucketID, view.Epoch())
 	}
+	if err == nil {
+		err = s.shardStates.bucketNames.CheckBucket(view.Bucket(bucketID))
+	}
 	return scope, err
 }
 

@@ -12,6 +12,7 @@ import (
 type shardRegistry struct {
 	// waiterCount counts the lookups that wait in any shard.
 	waiterCount atomic.Int64
+	bucketNames shard.BucketNames
 
 	mutex      sync.Mutex
 	statesByID map[protocol.ShardID]*shardState

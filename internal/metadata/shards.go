@@ -73,6 +73,7 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
 		CachedRowCount:    s.computeCachedRowCount(shardCount, shardCount),
 		CachedDeleteBytes: cacheBytes / 4 / shardCount,
+		BucketNames:       &s.shardStates.bucketNames,
 		GetBucket: func(bucketID protocol.BucketID) *protocol.Bucket {
 			return s.options.Router.View().Bucket(bucketID)
 		},

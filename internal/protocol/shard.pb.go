@@ -1087,8 +1087,10 @@ type BucketStamp struct {
 	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	SealGeneration uint64                 `protobuf:"varint,2,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
 	DeletionEpoch  uint64                 `protobuf:"varint,3,opt,name=deletion_epoch,json=deletionEpoch,proto3" json:"deletion_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Bucket.ComputeNameHash. It is the only field that is set for a bucket that was never sealed.
+	NameHash      uint64 `protobuf:"fixed64,4,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketStamp) Reset() {
@@ -1138,6 +1140,13 @@ func (x *BucketStamp) GetSealGeneration() uint64 {
 func (x *BucketStamp) GetDeletionEpoch() uint64 {
 	if x != nil {
 		return x.DeletionEpoch
+	}
+	return 0
+}
+
+func (x *BucketStamp) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
 	}
 	return 0
 }
@@ -3169,11 +3178,12 @@ const file_shard_proto_rawDesc = "" +
 	"\fRecordBackup\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12!\n" +
 	"\fis_following\x18\x02 \x01(\bR\visFollowing\x12\"\n" +
-	"\rshard_time_ms\x18\x03 \x01(\x04R\vshardTimeMs\"s\n" +
+	"\rshard_time_ms\x18\x03 \x01(\x04R\vshardTimeMs\"\x90\x01\n" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
-	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xea\x03\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\x12\x1b\n" +
+	"\tname_hash\x18\x04 \x01(\x06R\bnameHash\"\xea\x03\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +

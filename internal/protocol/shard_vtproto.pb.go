@@ -480,6 +480,7 @@ func (m *BucketStamp) CloneVT() *BucketStamp {
 	r.Epoch = m.Epoch
 	r.SealGeneration = m.SealGeneration
 	r.DeletionEpoch = m.DeletionEpoch
+	r.NameHash = m.NameHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2310,6 +2311,9 @@ func (this *BucketStamp) EqualVT(that *BucketStamp) bool {
 		return false
 	}
 	if this.DeletionEpoch != that.DeletionEpoch {
+		return false
+	}
+	if this.NameHash != that.NameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4441,6 +4445,12 @@ func (m *BucketStamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NameHash))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.DeletionEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionEpoch))
@@ -6993,6 +7003,9 @@ func (m *BucketStamp) SizeVT() (n int) {
 	}
 	if m.DeletionEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionEpoch))
+	}
+	if m.NameHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10268,6 +10281,16 @@ func (m *BucketStamp) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHash", wireType)
+			}
+			m.NameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

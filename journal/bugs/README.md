@@ -206,6 +206,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Old metadata disks and lost commits
 
+- [A bucket got the ID of a lost one, and showed its objects](bucket-id-is-assigned-twice.md)
 - [Emptied witnesses let an old metadata disk pass its check](emptied-witnesses-pass-old-disk.md)
 - [A replica that differed from all others kept leading](diverged-leader-keeps-serving.md)
 - [A server of an empty cluster voted in the original groups](empty-cluster-server-votes.md)
@@ -377,6 +378,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Bucket changes and settings
 
+- [Writers stored plaintext long after encryption was enabled](plaintext-after-layout-change.md)
 - [A put during a change of the coding got a stripe of neither coding](upload-across-coding-change.md)
 - [An applied change of a bucket was reported as refused](applied-bucket-change-reported-as-refused.md)
 - [An SDK's retry undid a later change of a bucket](bucket-retry-applied-twice.md)

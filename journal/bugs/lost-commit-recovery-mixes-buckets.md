@@ -21,6 +21,6 @@ and a key that was revoked after the rollback would return. Undoing the suspensi
 **Cost.** One field in the survey. If the control group has lost commits, those of the shards cannot be recovered either, even if the two maps do not conflict.
 They remain in the holder's data directory.
 
-**Limit.** The first refusal needs a control replica that [detects its lost commits](short-rollback-loses-commits.md#limits) and answers. Otherwise an ID can still be assigned twice.
+**Limit.** The first refusal needs a control replica that [detects its lost commits](short-rollback-loses-commits.md#limits) and answers. Otherwise an ID can still be assigned twice, which [the shards detect](bucket-id-is-assigned-twice.md).
 
 **Tests.** `TestRecoveryRefusesLostCommitsOfControlGroup` and `TestRecoveryRefusesToDeleteLostCommitsWithTheirBucket` fail without the check. The tester's script now stops at the refusal.

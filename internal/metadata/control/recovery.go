@@ -172,7 +172,8 @@ func (d *draft) recoverGroups(request *protocol.RecoverGroupsRequest, now time.T
 func (d *draft) restoreBucket(bucketID protocol.BucketID, knownEpoch uint64) {
 	index, isFound := searchBuckets(d.Buckets, bucketID)
 	if !isFound {
-		bucket := &protocol.Bucket{Id: bucketID, Name: fmt.Sprint("recovered-", bucketID), SealGeneration: d.Epoch}
+		bucket := &protocol.Bucket{Id: bucketID, Name: protocol.FormatRecoveredBucketName(bucketID)}
+		bucket.SealGeneration = d.Epoch
 		d.Buckets = slices.Insert(d.Buckets, index, bucket)
 		return
 	}

@@ -19,6 +19,7 @@ func (s *Shard) loadBuckets(r *reader) {
 		bucket := &row.Bucket{}
 		r.decodeRow(key, value, bucket)
 		s.buckets[bucketID] = bucket
+		s.bucketNames.addHash(bucketID, bucket.NameHash)
 		s.stats.ObjectCount += bucket.ObjectCount
 		s.stats.ObjectBytes += bucket.ObjectBytes
 		s.stats.setSealState(bucketID, newSealState(bucket))
@@ -56,6 +57,7 @@ func (t *transaction) updateBucket(bucketID protocol.BucketID, change func(*row.
 		t.buckets[bucketID] = bucket
 	}
 	change(bucket)
+	t.recordNameHash(bucketID, bucket)
 	if t.isInMember && (bucketID == t.command.BucketId) {
 		t.hasUnsavedBucket = true
 		return

@@ -42,6 +42,8 @@ type Options struct {
 	// GetBucket returns a bucket's record in the server's map, or nil. Queries about a bucket require it;
 	// Apply never calls it.
 	GetBucket func(bucketID protocol.BucketID) *protocol.Bucket
+	// BucketNames, unless nil, receives the name hashes of the shard's buckets.
+	BucketNames *BucketNames
 	// Tombstones, if set, receives the ranges in which listings step over deleted rows. Shards may share it.
 	Tombstones *TombstoneRanges
 }
@@ -102,6 +104,7 @@ type Shard struct {
 	onKeysChanged   func([]ChangedKey)
 	onApplied       func(uint64, int, *protocol.Command, *protocol.CommandResult)
 	getBucket       func(bucketID protocol.BucketID) *protocol.Bucket
+	bucketNames     *BucketNames
 	cachedRowCount  atomic.Int64
 	published       atomic.Pointer[Stats]
 	rows            atomic.Pointer[rowCache]
@@ -131,7 +134,7 @@ func New(groupID protocol.GroupID, options Options) *Shard {
 	s := &Shard{
 		id: groupID, keyPrefix: options.KeyPrefix,
 		onKeysChanged: options.OnKeysChanged, onApplied: options.OnApplied, getBucket: options.GetBucket,
-		tombstones: cmp.Or(options.Tombstones, &TombstoneRanges{}),
+		tombstones: cmp.Or(options.Tombstones, &TombstoneRanges{}), bucketNames: options.BucketNames,
 	}
 	s.deleteCache.limitBytes = options.CachedDeleteBytes
 	s.published.Store(&Stats{})

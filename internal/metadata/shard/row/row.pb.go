@@ -632,6 +632,8 @@ type Bucket struct {
 	MinExpiryEpoch uint64 `protobuf:"varint,150,opt,name=min_expiry_epoch,json=minExpiryEpoch,proto3" json:"min_expiry_epoch,omitempty"`
 	// From Revision5. If it is set, min_retired_ms and min_retired_sequence cover only the later rows.
 	EarlierLifetime *EarlierLifetime `protobuf:"bytes,151,opt,name=earlier_lifetime,json=earlierLifetime,proto3" json:"earlier_lifetime,omitempty"`
+	// From Revision5. The first BucketStamp.name_hash with which the row was written.
+	NameHash uint64 `protobuf:"fixed64,190,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	// From Revision5, indexed by KeyClass. A class without an element has no row.
 	CommitHistories []*CommitHistory `protobuf:"bytes,16,rep,name=commit_histories,json=commitHistories,proto3" json:"commit_histories,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -771,6 +773,13 @@ func (x *Bucket) GetEarlierLifetime() *EarlierLifetime {
 		return x.EarlierLifetime
 	}
 	return nil
+}
+
+func (x *Bucket) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
 }
 
 func (x *Bucket) GetCommitHistories() []*CommitHistory {
@@ -2169,7 +2178,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13has_previous_period\x18\x04 \x01(\bR\x11hasPreviousPeriod\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xe5\x05\n" +
+	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\x83\x06\n" +
 	"\x06Bucket\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12'\n" +
@@ -2186,7 +2195,8 @@ const file_row_proto_rawDesc = "" +
 	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
 	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\x12)\n" +
 	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\x12H\n" +
-	"\x10earlier_lifetime\x18\x97\x01 \x01(\v2\x1c.cpstore.row.EarlierLifetimeR\x0fearlierLifetime\x12E\n" +
+	"\x10earlier_lifetime\x18\x97\x01 \x01(\v2\x1c.cpstore.row.EarlierLifetimeR\x0fearlierLifetime\x12\x1c\n" +
+	"\tname_hash\x18\xbe\x01 \x01(\x06R\bnameHash\x12E\n" +
 	"\x10commit_histories\x18\x10 \x03(\v2\x1a.cpstore.row.CommitHistoryR\x0fcommitHistories\"\xcd\x01\n" +
 	"\rCommitHistory\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +

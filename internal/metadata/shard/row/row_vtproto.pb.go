@@ -202,6 +202,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.MinRetiredSequence = m.MinRetiredSequence
 	r.MinExpiryEpoch = m.MinExpiryEpoch
 	r.EarlierLifetime = m.EarlierLifetime.CloneVT()
+	r.NameHash = m.NameHash
 	if rhs := m.RetentionPolicy; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *protocol.RetentionPolicy
@@ -1050,6 +1051,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if !this.EarlierLifetime.EqualVT(that.EarlierLifetime) {
+		return false
+	}
+	if this.NameHash != that.NameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2197,6 +2201,14 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NameHash))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.EarlierLifetime != nil {
 		size, err := m.EarlierLifetime.MarshalToSizedBufferVT(dAtA[:i])
@@ -3868,6 +3880,9 @@ func (m *Bucket) SizeVT() (n int) {
 	if m.EarlierLifetime != nil {
 		l = m.EarlierLifetime.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NameHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6067,6 +6082,16 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHash", wireType)
+			}
+			m.NameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

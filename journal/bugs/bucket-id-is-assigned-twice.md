@@ -1,0 +1,24 @@
+# A bucket got the ID of a lost one, and showed its objects
+
+Reproduced by a tester (a model). The control group's three servers and the storage servers returned from old copies, and three other metadata servers kept their state.
+The next bucket got the ID of the lost bucket `private`, and a key with a grant only on it read 11 of 24 private objects.
+
+**Cause.** A shard knew a bucket only by its ID. Nothing that was rolled back can know of the lost creation, so the ID cannot be kept from repeating.
+
+**Fix.** An ID belongs to one name. Each command carries a hash of that name, and from revision 5 a shard stores the first one in the bucket's row.
+A server compares the hashes of all its replicas with its map wherever it checks a grant, and refuses a bucket whose name differs.
+
+**Safety.** The change only adds a refusal, which has no effect. The hash comes from the entry, so applying stays deterministic. It is in the row that counts the objects, so every replica and every snapshot with an object has it,
+and a server registers it before that replica serves. A bucket that a recovery names `recovered-ID` is exempt, and has no grants.
+
+**Rejected.** A random nonce would also separate two creations of one name, but needs a field in the map, and a rule for the buckets that a recovery restores. Random gaps between IDs only make a repetition less likely.
+
+**Cost.** About 12 bytes in each log entry of a bucket, and one hash and map lookup for each check of a grant. The new bucket cannot be used, and the lost one's objects keep their space.
+
+**What remains.** A map is updated by the records of later epochs. If the intact server's cached epoch is above that of the new bucket's creation, it keeps the lost bucket's record, and its hashes agree.
+Grants name buckets, so it then admits only keys of the lost name. But such a key gets the lost bucket's objects when it asks for the new one: `TestKnownIssueRepeatedBucketIDMisleadsKeyOfBothBuckets`.
+Ending that needs the client's name hash in each of ten requests, which clients of v0.5.0 would lack. It is not built.
+
+**Limits.** A row from before revision 5 gets its hash at its next change. If the same name is created again and gets the same ID, it has the lost bucket's objects.
+
+**Test.** `TestBucketWithARepeatedIDShowsNoObjectOfTheFirst`.
