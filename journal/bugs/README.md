@@ -16,6 +16,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Keys with one XXH3-64 shared their write outcomes](key-hash-collision-drops-delete.md)
 - [`MakeImmutable` took effect after `ErrUnavailable`](make-immutable-commits-after-unavailable.md)
 - [`MakeImmutable` reported an existing key as absent](make-immutable-reports-absent-key.md)
+- [A new completion got the 412 of an earlier call](new-completion-gets-old-refusal.md)
+- [A retry committed twice after a pause of its gateway](paused-retry-commits-twice.md)
 - [A probe failed a put whose condition had become true](probe-fails-valid-put.md)
 - [`Put` called an immutable version mutable](put-omits-inherited-immutability.md)
 - [A repeated put printed metadata that was not stored](repeated-put-prints-unstored-metadata.md)
@@ -39,6 +41,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Retention, versions and expiry
 
+- [DeleteObjects of two versions needed a read grant](delete-objects-needs-read-grant.md)
 - [Versions outlived the acknowledged end of a retention](ended-retention-keeps-versions.md)
 - [A new lifecycle rule deleted the files of a successful `publish`](expiry-breaks-published-run.md)
 - [Expiry undid deletes under suspended versioning](expiry-removes-new-null-marker.md)
@@ -46,15 +49,16 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A malformed lifecycle filter expired the whole bucket](lifecycle-filter-ignored.md)
 - [A paused server expired objects under a removed rule](paused-expiry-outlives-rule.md)
 - [A recovery turned off a retention that the bucket reported](recovery-disables-retention.md)
+- [A refused purge made deleted runs current again](refused-purge-restores-versions.md)
+- [A shorter retention destroyed retained runs without a warning](shorter-retention-destroys-runs.md)
+- [A shorter retention without `--force` destroyed a run that was removed meanwhile](shorter-retention-races-with-removal.md)
 - [An uncommitted put replaced a saved version](uncommitted-put-replaces-saved-version.md)
 - [An unrelated `manifest.json` stopped expiry for good](unrelated-manifest-stops-expiry.md)
 - [A listing from a deleted version's ID omitted versions](version-id-marker-skips-versions.md)
 - [After a read error, a listing of versions succeeded without some keys](version-listing-omits-keys-after-read-error.md)
 - [A change of versioning ended the retention that a recovery had kept](versioning-drops-kept-retention.md)
 - [A bucket with versioning and no retention lost its earlier versions](versioning-expires-versions.md)
-- [A shorter retention destroyed retained runs without a warning](shorter-retention-destroys-runs.md)
-- [DeleteObjects of two versions needed a read grant](delete-objects-needs-read-grant.md)
-- [A shorter retention without `--force` destroyed a run that was removed meanwhile](shorter-retention-races-with-removal.md)
+- [GetBucketVersioning reported a status that some shard did not apply](versioning-reported-before-shards.md)
 
 ## Undelete
 
@@ -378,9 +382,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Bucket changes and settings
 
-- [Writers stored plaintext long after encryption was enabled](plaintext-after-layout-change.md)
-- [A put during a change of the coding got a stripe of neither coding](upload-across-coding-change.md)
 - [An applied change of a bucket was reported as refused](applied-bucket-change-reported-as-refused.md)
+- [A bucket's retry was applied twice after 1,024 later changes](bucket-retry-after-eviction.md)
 - [An SDK's retry undid a later change of a bucket](bucket-retry-applied-twice.md)
 - [Commands exited with 130 although their change took effect](bucket-update-commits-with-exit-130.md)
 - [Overlapping changes of one bucket got 412](concurrent-bucket-changes-get-412.md)
@@ -388,8 +391,10 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A cancelled or uncommitted deletion removed a bucket after CreateBucket](failed-deletion-follows-creation.md)
 - [A delayed change undid a confirmed bucket setting](late-change-undoes-confirmed-setting.md)
 - [A partitioned gateway acknowledged a deleted bucket](partitioned-gateway-acknowledges-bucket.md)
+- [Writers stored plaintext long after encryption was enabled](plaintext-after-layout-change.md)
 - [A reader lost its fragments while a deletion of its bucket was undecided](sealed-bucket-expires-reader.md)
 - [The retry of a settings change undid a later change](settings-retry-undoes-later-change.md)
+- [A put during a change of the coding got a stripe of neither coding](upload-across-coding-change.md)
 
 ## Zones and racks
 
@@ -434,6 +439,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A listing hid a lost read session](listing-hides-lost-session.md)
 - [After a lost session, `mc mv` deleted a source that it had truncated](lost-session-lets-mc-delete-source.md)
 - [The range guard missed a recreated key after a lost session](lost-session-misses-recreated-key.md)
+- [A lower replica count lost read sessions](lower-replica-count-loses-sessions.md)
 - [Ranges with `versionId=null` mixed two versions after a plain HEAD](null-version-mixes-ranges.md)
 - [The range guard forgot readers](range-guard-lost-pairs.md)
 - [A second rclone job let the first mix versions](rclone-sends-no-if-match.md)
@@ -453,6 +459,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`aws s3 cp --no-overwrite` exited with 0 and stored nothing](aws-no-overwrite-silent-refusal.md)
 - [`mc ls` lets `mc mv` delete a source that it has truncated (open)](mc-listing-lets-move-delete-source.md)
 - [`mc mv` deleted a null version that it had truncated](mc-move-deletes-null-version.md)
+- [`mc cp --attr K K` restored the version of its HEAD](mc-self-copy-after-overwrite.md)
 - [`mc cp --attr K K` restored old content over a concurrent put](mc-self-copy-lost-write.md)
 - [`mc cp --checksum` sometimes sends an invalid signature](mc-signs-another-date.md)
 - [`mc cp` and `mc mirror` truncate an object that has grown (open)](mc-truncated-download.md)
@@ -466,6 +473,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [s3fs-fuse read a truncated new version](s3fs-fuse-truncated-read.md)
 - [s3fs for Python mixed or truncated a download](s3fs-truncated-download.md)
 - [`aws s3 sync` misses an overwrite during its copy](sync-misses-overwrite-during-copy.md)
+- [An unrecognized `mc mv` deleted a source that it had truncated](unrecognized-mc-deletes-source.md)
 - [Valid XML that differed from Amazon's broke three clients](xml-differs-from-amazon.md)
 
 ## The S3 API: copies, checksums, tags and hosts
