@@ -74,9 +74,12 @@ func runRecoveryScenario(t *testing.T, scenario recoveryScenario, random *rand.R
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		servers := f.ListNodes(config.RoleStorage)
-		random.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
-		retired, destroyed, drained := servers[0], servers[1], servers[2]
-		lateServers := servers[3:][:scenario.lateServerCount]
+		// Consecutive servers are in different zones, so each zone keeps three for a stripe of 6+3.
+		firstIndex := random.IntN(len(servers))
+		servers = slices.Concat(servers[firstIndex:], servers[:firstIndex])
+		retired, destroyed, drained, others := servers[0], servers[1], servers[2], servers[3:]
+		random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		lateServers := others[:scenario.lateServerCount]
 		f.putFullStripes("key-", 10)
 		for packIndex := range 4 {
 			f.publishSmallFiles(fmt.Sprint("run-", packIndex), 2000+random.IntN(30_000))
@@ -109,7 +112,7 @@ func runRecoveryScenario(t *testing.T, scenario recoveryScenario, random *rand.R
 			destroyed.PowerOff()
 		}
 		if scenario.fillsDisks {
-			f.setFreeStorageBytes(1 << 20)
+			f.fillDisks(servers...)
 		}
 		f.restoreMetadata(backup)
 		if scenario.destroysServer {
@@ -122,7 +125,9 @@ func runRecoveryScenario(t *testing.T, scenario recoveryScenario, random *rand.R
 		f.startNodes(lateServers...)
 		f.finishRecovery(deletedKeys)
 
-		f.setFreeStorageBytes(1 << 30)
+		for _, server := range servers {
+			server.GetFileSystem().SetCapacity(1 << 30)
+		}
 		f.waitForHealthyStatus()
 		f.WaitUntil(5*time.Minute, func() error {
 			result := f.runClusterCheck()
@@ -149,11 +154,16 @@ func (f *fixture) publishSmallFiles(prefix string, fileSize int) {
 	f.deleteKey(prefix + "/manifest.json")
 }
 
-// setFreeStorageBytes resizes the disk of every storage server. A store accepts no fragment within its reserve.
-func (f *fixture) setFreeStorageBytes(freeBytes int64) {
-	for _, server := range f.ListNodes(config.RoleStorage) {
+// fillDisks leaves servers only a part of their reserve. It restarts the running ones, which would otherwise
+// accept the bytes that they have last measured as free.
+func (f *fixture) fillDisks(servers ...*simcluster.Node) {
+	for _, server := range servers {
 		fileSystem := server.GetFileSystem()
-		fileSystem.SetCapacity(fileSystem.GetAllocatedBytes("/") + freeBytes)
+		fileSystem.SetCapacity(fileSystem.GetAllocatedBytes("/") + 1<<20)
+		if server.GetRunning() != nil {
+			server.Kill()
+			f.startNodes(server)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -105,9 +106,8 @@ func (f *fixture) stopHoldersOfReplacedStripe() (holders []*simcluster.Node) {
 	names := f.listStripeNodes(survivorKey)
 	for _, name := range names[:4] {
 		holders = append(holders, f.GetNode(name))
-		fileSystem := f.GetNode(name).GetFileSystem()
-		fileSystem.SetCapacity(fileSystem.GetAllocatedBytes("/") + 1<<20)
 	}
+	f.fillDisks(holders...)
 	powerOffNodes(holders[:2])
 	f.deletePackedFiles(0, packedFileCount-1)
 	for len(f.listStripeNodes(survivorKey)) == len(names) {
@@ -127,12 +127,42 @@ func TestRecoveryOnFullDisksDropsNoFileWhileTheOldStripeMayReturn(t *testing.T) 
 		f.publishPack()
 		backup, contents := f.copyMetadata(), maps.Clone(f.contents)
 		holders := f.stopHoldersOfReplacedStripe()
-		f.setFreeStorageBytes(1 << 20)
+		f.fillDisks(f.ListNodes(config.RoleStorage)...)
 		f.restoreMetadata(backup)
 		time.Sleep(time.Minute)
 		f.startNodes(holders...)
 		f.contents = contents
 		f.finishRecovery(nil)
+	})
+}
+
+func TestAdoptionOnFullDisksOutlastsWriteIDRetention(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureOnePack(options)
+		options.StorageCount = 12
+		options.Settings.WriteIDRetention.Duration = 20 * time.Second
+	}
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+		f.publishPack()
+		backup := f.copyMetadata()
+		f.deletePackedFiles(0, packedFileCount-1)
+		time.Sleep(2 * compactionTime)
+		var holders []*simcluster.Node
+		for _, name := range f.listStripeNodes(formatPackedKey(packedFileCount - 1)) {
+			holders = append(holders, f.GetNode(name))
+		}
+		powerOffNodes(slices.Concat(f.listMetadataNodes(), holders))
+		f.restoreMetadata(backup)
+		// The horizon follows the latest write ID.
+		f.putObject("inline", 1)
+		f.fillDisks(f.ListNodes(config.RoleStorage)...)
+		time.Sleep(2 * time.Minute)
+		f.startNodes(holders...)
+		var deletedKeys []string
+		for index := range packedFileCount - 1 {
+			deletedKeys = append(deletedKeys, formatPackedKey(index))
+		}
+		f.finishRecovery(deletedKeys)
 	})
 }
 
@@ -174,8 +204,7 @@ func TestAdoptionMergesStripeOfServersThatStartLater(t *testing.T) {
 		// A rewrite then avoids the servers of the first stripe, for which an adoption would wait.
 		firstNames := f.listStripeNodes(firstKey)
 		for _, name := range firstNames {
-			fileSystem := f.GetNode(name).GetFileSystem()
-			fileSystem.SetCapacity(fileSystem.GetAllocatedBytes("/") + 1<<20)
+			f.fillDisks(f.GetNode(name))
 		}
 		f.deletePackedFiles(1, packedFileCount)
 		for slices.Equal(f.listStripeNodes(firstKey), firstNames) {

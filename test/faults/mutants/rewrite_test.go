@@ -79,9 +79,18 @@ func TestEachRuleOfPackRewritesHasAFailingTest(t *testing.T) {
 			substitution{shardPath + "adopt.go", "t.fenceAttempt(adopt.Stripe.AttemptId, nil), ", ""},
 			shardTests, "TestAdoptionAcceptsNoDeadAttempt",
 		},
+		"adoption-needs-no-space": {
+			substitution{repairPath + "adopt_pack.go", "(header != nil) && ", "false && "},
+			clusterTests, "TestRandomRecoveryFinishesWithoutForce",
+		},
+		"check-awaits-no-suspended-work": {
+			substitution{"internal/cluster/admin/recovery.go", "return activity.IsSuspendedAnywhere(view.Groups())",
+				"return activity == clustermap.ActivityDrainCompletion"},
+			clusterTests, "TestHealthCheckBeforeTheConfirmationAwaitsNoSpreading",
+		},
 		"recovery-holds-horizon": {
 			substitution{shardPath + "tick.go", "!tick.HoldsHorizon ||", "true ||"},
-			clusterTests, "TestRandomRecoveryFinishesWithoutForce",
+			clusterTests, "TestAdoptionOnFullDisksOutlastsWriteIDRetention",
 		},
 		"count-includes-lost-spans": {
 			substitution{repairPath + "count.go", "err = l.countLostSpans(summary)", "_ = l.countLostSpans"},
