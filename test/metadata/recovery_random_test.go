@@ -202,6 +202,9 @@ func (f *fixture) finishRecovery(deletedKeys []string) {
 
 // The stripes that the adoptions retire stay for a read lease.
 func TestConfirmationFollowsTheSearchAtOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates several minutes")
+	}
 	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 10 }, func(t *testing.T, f *fixture) {
 		f.putFullStripes("key-", 4)
 		backup := f.copyMetadata()

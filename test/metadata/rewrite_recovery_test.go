@@ -119,6 +119,9 @@ func (f *fixture) stopHoldersOfReplacedStripe() (holders []*simcluster.Node) {
 
 // Only a copy could restore the dropped files, so the adoption must wait for servers that are merely silent.
 func TestRecoveryOnFullDisksDropsNoFileWhileTheOldStripeMayReturn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates several minutes")
+	}
 	configure := func(options *simcluster.Options) {
 		configureOnePack(options)
 		options.StorageCount = 12
@@ -137,6 +140,9 @@ func TestRecoveryOnFullDisksDropsNoFileWhileTheOldStripeMayReturn(t *testing.T) 
 }
 
 func TestAdoptionOnFullDisksOutlastsWriteIDRetention(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates several minutes")
+	}
 	configure := func(options *simcluster.Options) {
 		configureOnePack(options)
 		options.StorageCount = 12
@@ -193,6 +199,9 @@ func TestDroppedFilesReturnWithDrainingServers(t *testing.T) {
 
 // The first search finds only a stripe of the history that an earlier recovery omitted.
 func TestAdoptionMergesStripeOfServersThatStartLater(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates several minutes")
+	}
 	configure := func(options *simcluster.Options) {
 		configureOnePack(options)
 		options.StorageCount = 14

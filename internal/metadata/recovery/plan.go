@@ -176,8 +176,8 @@ func (c *coordinator) checkUnusedBackup(ctx context.Context, s *survey, plan *Pl
 		"state, repeat the command without --backup", shardIDs, advice)
 }
 
-// checkAbandonedBackup fails if the plan restores entries that a confirmed recovery has omitted, unless that is allowed.
-// The confirmation has deleted the fragments that those entries had stored, moved or rewritten.
+// checkAbandonedBackup fails if the plan restores entries that a confirmed recovery has omitted, unless that is
+// allowed. The confirmation has deleted the fragments that those entries had stored, moved or rewritten.
 func (c *coordinator) checkAbandonedBackup(s *survey, plan *Plan) error {
 	var shardIDs []protocol.ShardID
 	for _, group := range plan.Groups {

@@ -186,7 +186,9 @@ func (p *checkedPage) checkObjects(ctx context.Context) error {
 
 // findUnreadableStripes inspects each stripe of objects once, and returns a set of attempt IDs. The disks have recorded
 // the results of checkStripes, so it reads the data again only of a stripe with an offline disk, which records none.
-func (p *checkedPage) findUnreadableStripes(ctx context.Context, objects []shard.ObjectRecord) (map[string]bool, error) {
+func (p *checkedPage) findUnreadableStripes(
+	ctx context.Context, objects []shard.ObjectRecord,
+) (map[string]bool, error) {
 	view := p.topology.Load().view
 	mayNotRecord := func(diskID protocol.DiskID) bool {
 		return view.Disk(diskID).GetIsOffline() && !view.NodeByDisk(diskID).GetIsDown()
