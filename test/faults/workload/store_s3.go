@@ -110,6 +110,8 @@ func classifyResponse(method string, statusCode int, body string) error {
 		return client.ErrOutcomeUnknown
 	case strings.Contains(body, client.ErrWriteIDExpired.Error()):
 		return client.ErrWriteIDExpired
+	case strings.Contains(body, "<Code>WriteOutcomeUnknown</Code>"):
+		return client.ErrOutcomeUnknown
 	case statusCode == http.StatusPreconditionFailed:
 		return client.ErrPreconditionFailed
 	case statusCode == http.StatusRequestedRangeNotSatisfiable:
