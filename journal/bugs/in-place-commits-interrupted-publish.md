@@ -10,6 +10,7 @@ The renewals after their commit now report a file that was deleted just before i
 **Safety.** The change only refuses an `OpenIntent`, by the entry's revision, so all replicas agree.
 
 **Limit.** After `stage_timeout`, and for an S3 tool at any time, nothing records that an upload was incomplete. The delete is reported but not prevented, since the file and the manifest have different shards.
+The fault workload had accepted success in that race. It now also accepts this error, only beside a delete by name, and requires that the run then lacks a file.
 
 **Cost.** No further request. The command is refused for `stage_timeout` instead of 15 s.
 

@@ -17,8 +17,8 @@ func (p *publication) recordIfVisible(info objectio.ObjectInfo) {
 }
 
 // endManifestWait follows the commit of a run whose files have Object.awaits_manifest, so that they disappear from
-// a mount together with the manifest.
-func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile) error {
+// a mount together with the manifest. In place, it includes checkNoDeletedFile.
+func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile, manifestVersion uint64) error {
 	if p.client.objects.GetRouter().View().Settings().Revision < protocol.Revision5 {
 		return nil
 	}
@@ -32,7 +32,7 @@ func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile)
 		}
 		isRenewed, err := p.client.objects.RenewBatch(ctx, p.bucket, members, false)
 		for index := 0; (err == nil) && (index < len(members)); index++ {
-			if !isRenewed[index] {
+			if p.isInPlace && !isRenewed[index] {
 				changedKeys = append(changedKeys, members[index].Key)
 			}
 		}
@@ -41,23 +41,24 @@ func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile)
 	if err != nil {
 		return fmt.Errorf("the run is committed, but its files do not record that; repeat the command: %w", err)
 	}
-	return p.checkNoDeletedFile(ctx, changedKeys)
+	return p.checkNoDeletedFile(ctx, changedKeys, manifestVersion)
 }
 
 // checkNoDeletedFile fails if the run is still published, and one of keys is absent. No shard can refuse the commit
 // for the delete of a key in another shard, but the caller must not take the run for complete.
-func (p *publication) checkNoDeletedFile(ctx context.Context, keys []string) error {
+func (p *publication) checkNoDeletedFile(ctx context.Context, keys []string, manifestVersion uint64) error {
 	for _, key := range keys {
 		_, err := p.client.objects.Stat(ctx, p.bucket, key)
 		if err == nil {
 			continue
 		}
+		var manifest objectio.ObjectInfo
 		if errors.Is(err, objectio.ErrNotFound) {
-			_, err = p.client.objects.Stat(ctx, p.bucket, joinKey(p.prefix, ManifestName))
+			manifest, err = p.client.objects.Stat(ctx, p.bucket, joinKey(p.prefix, ManifestName))
 		}
 		switch {
-		case errors.Is(err, objectio.ErrNotFound):
-			// The whole run was removed after its commit.
+		case errors.Is(err, objectio.ErrNotFound), (err == nil) && (manifest.Version != manifestVersion):
+			// The whole run was removed after its commit, and may have been published again.
 			return nil
 		case err != nil:
 			return fmt.Errorf("the run is committed, but may lack %q; repeat the command: %w", key, err)

@@ -141,6 +141,8 @@ func (r *inPlaceRace) publishDuringChange(random *rand.Rand) (client.RunInfo, er
 	case (err == nil) && isChanged && (isAwaited || (r.change == overwriteObject)):
 		r.addViolation("both have succeeded")
 	case errors.Is(err, client.ErrFileChanged) && (r.change != noChange):
+	case errors.Is(err, client.ErrVersionChanged) && (r.change == deleteObject) && (!isAwaited || !isChanged):
+		// The delete has followed the last listing. checkRun confirms that the manifest exists without that file.
 	default:
 		publisher.checkRunWriteError(operation, err)
 	}
@@ -158,6 +160,9 @@ func (r *inPlaceRace) checkRun(random *rand.Rand, publishErr error) {
 	switch {
 	case ((err == nil) || isIncomplete) && errors.Is(publishErr, client.ErrFileChanged):
 		r.addViolation("it has failed with %v, but the manifest exists", publishErr)
+	case errors.Is(publishErr, client.ErrVersionChanged) && !isIncomplete &&
+		((err == nil) || errors.Is(err, client.ErrNotFound)):
+		r.addViolation("it has failed with %v, but the download's error is %v", publishErr, err)
 	case err == nil:
 		entries, readErr := readTree(directory)
 		if !maps.Equal(entries, r.entries) {
