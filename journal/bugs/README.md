@@ -38,6 +38,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Clock skew reversed the times of a key's versions](skewed-leader-reverses-version-times.md)
 - [Slow commits nearly stopped shard time](slow-commits-stop-shard-time.md)
 - [An upload that outlasts `write_id_retention` failed](slow-upload-expires-id.md)
+- [Two wrong clocks set a cluster's time while two metadata servers were down](two-clocks-decide-poll.md)
 
 ## Retention, versions and expiry
 

@@ -17,7 +17,9 @@ const (
 	// maxPolledMetadataCount leaves two storage servers, which can agree while the metadata servers are down.
 	maxPolledMetadataCount = maxPolledPeerCount - minAgreeingPeerCount
 	minAgreeingPeerCount   = 2
-	peerPollInterval       = heartbeatInterval / 4
+	// maxSparePeerCount further storage servers replace the peers that fail.
+	maxSparePeerCount = maxPolledMetadataCount
+	peerPollInterval  = heartbeatInterval / 4
 	// sampleRefreshAge is the age at which a poll replaces the clock's sample.
 	sampleRefreshAge = sampleLifetime / 2
 )
@@ -78,11 +80,12 @@ func choosePeers(view *clustermap.View) (peers []*protocol.Node) {
 		}
 	}
 	addPeers(protocol.Role_ROLE_METADATA, maxPolledMetadataCount)
-	addPeers(protocol.Role_ROLE_STORAGE, maxPolledPeerCount)
+	addPeers(protocol.Role_ROLE_STORAGE, maxPolledPeerCount+maxSparePeerCount)
 	return peers
 }
 
 // pollPeerClocks returns the time on which most of the answering peers agree, or nil.
+// It asks maxPolledPeerCount of them, and the next one for each that fails, so that two wrong clocks stay a minority.
 // It waits for the remaining peers only while they could change the result.
 func (a *Agent) pollPeerClocks(peers []*protocol.Node) *clockSample {
 	if len(peers) < minAgreeingPeerCount {
@@ -93,17 +96,23 @@ func (a *Agent) pollPeerClocks(peers []*protocol.Node) *clockSample {
 	ctx, cancel := context.WithTimeout(a.ctx, heartbeatTimeout)
 	defer cancel()
 	replies := make(chan *clockSample, len(peers))
-	for _, peer := range peers {
-		calls.Go(func() { replies <- a.readPeerClock(ctx, peer) })
+	askPeer := func(peer *protocol.Node) { calls.Go(func() { replies <- a.readPeerClock(ctx, peer) }) }
+	voterCount := min(len(peers), maxPolledPeerCount)
+	for _, peer := range peers[:voterCount] {
+		askPeer(peer)
 	}
+	spares := peers[voterCount:]
 	var samples []*clockSample
-	voterCount := len(peers)
-	for range peers {
+	for len(samples) < voterCount {
 		sample := <-replies
-		if sample == nil {
-			voterCount--
-		} else {
+		switch {
+		case sample != nil:
 			samples = append(samples, sample)
+		case len(spares) > 0:
+			askPeer(spares[0])
+			spares = spares[1:]
+		default:
+			voterCount--
 		}
 		agreed := findAgreedSample(samples, max(voterCount/2+1, minAgreeingPeerCount))
 		if agreed != nil {

@@ -82,6 +82,20 @@ func TestPollUsesTimeOfMajority(t *testing.T) {
 	}
 }
 
+// Without replacements, one poll in ten would have the two wrong clocks and one right one.
+func TestPollReplacesPeersThatAreDown(t *testing.T) {
+	wrong := testPeer{clockOffset: 48 * time.Hour, isStorage: true}
+	right := testPeer{isStorage: true}
+	down := testPeer{isDown: true}
+	synctest.Test(t, func(t *testing.T) {
+		clock := startPolling(t, []testPeer{{}, down, down, wrong, wrong, right, right, right})
+		for range 100 {
+			time.Sleep(sampleRefreshAge)
+			require.WithinDuration(t, time.Now(), clock.ReadTime(), time.Second)
+		}
+	})
+}
+
 func TestRepeatedPollsKeepTimeRecentButUnconfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clock := startPolling(t, make([]testPeer, 2))
