@@ -1679,19 +1679,12 @@ type WatchOptions = watcher.WatchOptions
 //	// It also advances while ReadObjects waits, and a recent cursor resumes without a scan of the prefix.
 //	func (w *Watcher) GetCursor() []byte
 //
-//	// HasReached reports whether ReadObjects has returned each commit before end that is still current.
-//	// It disregards the pending manifests of RunsOnly.
-//	func (w *Watcher) HasReached(end LogEnd) bool
-//
 //	// ReadObjects blocks until it can return at least one committed object. As in a listing, their maps are nil.
 //	// It continues through outages, and an unreachable shard delays no other.
 //	//
 //	// If ctx ends, the error wraps ctx.Err(), and the Watcher remains usable. Every other error is final, such as
 //	// ErrBucketNotFound, ErrInvalidCursor or, for a revoked key, ErrUnauthenticated.
 //	func (w *Watcher) ReadObjects(ctx context.Context) ([]ObjectInfo, error)
-//
-//	// RefreshPositions ends the long polls, so that the positions of idle shards advance at the next ReadObjects.
-//	func (w *Watcher) RefreshPositions()
 //
 //	// SaveCursor atomically and durably writes the result of GetCursor to WatchOptions.CursorFile, if that is set.
 //	// A program that calls it after it has processed the objects gets each of them at least once, across crashes.

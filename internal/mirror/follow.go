@@ -102,11 +102,11 @@ func (m *Mirror) copyCommits(ctx context.Context, watch *watcher.Watcher, probes
 			select {
 			case received := <-probes:
 				pending = &received
-				watch.RefreshPositions()
+				watcher.RefreshPositions(watch)
 			default:
 			}
 		}
-		if (pending != nil) && watch.HasReached(pending.end) && (d.ctx.Err() == nil) {
+		if (pending != nil) && watcher.HasReached(watch, pending.end) && (d.ctx.Err() == nil) {
 			m.status.setWatchedUntil(pending.startedAt)
 			pending = nil
 		}

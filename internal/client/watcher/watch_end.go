@@ -51,7 +51,7 @@ func (c *Client) FetchEnd(ctx context.Context, bucket, prefix string) (LogEnd, e
 
 // HasReached reports whether ReadObjects has returned each commit before end that is still current.
 // It disregards the pending manifests of RunsOnly.
-func (w *Watcher) HasReached(end LogEnd) bool {
+func HasReached(w *Watcher, end LogEnd) bool {
 	for shardID, position := range w.cursor.Shards {
 		if position.NextIndex < end.nextIndexes[shardID] {
 			return false
@@ -61,7 +61,7 @@ func (w *Watcher) HasReached(end LogEnd) bool {
 }
 
 // RefreshPositions ends the long polls, so that the positions of idle shards advance at the next ReadObjects.
-func (w *Watcher) RefreshPositions() {
+func RefreshPositions(w *Watcher) {
 	for _, poll := range w.poller.polls {
 		poll.cancel()
 	}
