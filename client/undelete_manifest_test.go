@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 func TestUndeleteWithRunCheckRacesWithRemoval(t *testing.T) {
@@ -39,6 +40,56 @@ func TestUndeleteWithRunCheckRacesWithRemoval(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Download and DeletePrefix take a manifest without the content type for a run too, although a watch does not.
+// Each request of the undelete takes 100 ms, so for some delay, the removal falls between its renewal and its commit.
+func TestUndeleteOfManifestWithoutContentTypeRacesWithRemoval(t *testing.T) {
+	for name, undelete := range map[string]func(f *fixture, store *client.Client, prefix string) error{
+		"manifest": func(f *fixture, store *client.Client, prefix string) error {
+			_, err := store.UndeleteWithRunCheck(f.ctx, bucket, prefix+"/manifest.json", client.UndeleteOptions{})
+			return err
+		},
+		"prefix": func(f *fixture, store *client.Client, prefix string) error {
+			_, err := store.UndeletePrefix(f.ctx, bucket, prefix, client.UndeletePrefixOptions{})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				f.setRetention(time.Hour)
+				manifest := f.copyManifest("original", newRunFiles("reads", "content"))
+				slowStore := f.newClient("undeleter")
+				for _, node := range f.ListNodes(config.RoleMetadata) {
+					f.Network.SetDelay("undeleter", node.Config.Name, 100*time.Millisecond)
+				}
+				var undeleteErr error
+				for delay := 50 * time.Millisecond; delay < 2*time.Second; delay += 100 * time.Millisecond {
+					prefix := "copies/" + delay.String()
+					key := prefix + "/manifest.json"
+					f.putData(prefix+"/reads", []byte("content"))
+					f.putData(key, []byte(manifest))
+					require.NoError(t, f.deleteKey(key))
+					var call sync.WaitGroup
+					call.Go(func() { undeleteErr = undelete(f, slowStore, prefix) })
+					time.Sleep(delay)
+					_, err := f.store.DeletePrefix(f.ctx, bucket, prefix, client.DeletePrefixOptions{})
+					call.Wait()
+					if err != nil {
+						require.ErrorIs(t, err, client.ErrPreconditionFailed)
+					}
+					if f.verifyStoredRun(bucket, prefix) != nil {
+						f.requireAbsent(key)
+					}
+				}
+				require.NoError(t, undeleteErr, "the last removal must follow its undelete")
+
+				_, err := f.undeletePrefix(bucket, "copies")
+				require.NoError(t, err)
+				require.Empty(t, f.readKeys(f.startWatcher(client.WatchOptions{RunsOnly: true, Prefix: "copies/"})))
+			})
+		})
+	}
 }
 
 func TestUndeleteWithRunCheckRestoresCopiedManifestAsFile(t *testing.T) {

@@ -340,7 +340,7 @@ type Object struct {
 	// From Revision4: the Commit or Undelete that made this version current had if_intent_index. So it is a manifest
 	// whose files were all stored at that time. A key named like a manifest lacks the field only if its version became
 	// current before Revision4. From Revision5, RenewVersion.marks_run_commit sets it too, and a Commit that replaces an
-	// immutable version keeps it.
+	// immutable version keeps it. An Undelete then sets it only if its source has it, or the type of a manifest.
 	IsRunCommit *bool `protobuf:"varint,281,opt,name=is_run_commit,json=isRunCommit,proto3,oneof" json:"is_run_commit,omitempty"`
 	// From Revision4, in the version that an Undelete has added: ResolveOriginVersion of the retained one.
 	OriginVersion uint64 `protobuf:"varint,282,opt,name=origin_version,json=originVersion,proto3" json:"origin_version,omitempty"`

@@ -90,6 +90,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A paged listing omitted a version that was undeleted between two pages](version-listing-omits-undeleted.md)
 - [Acknowledged tags of a named version were lost beside an undelete](version-tags-lost-to-undelete.md)
 - [`undelete` replaced an immutable file by other bytes with its CRC](undelete-trusts-crc.md)
+- [`undelete` beside `rm --recursive` left a manifest without its files](undelete-of-untyped-manifest-has-no-intent.md)
 
 ## Publishing and its claims
 

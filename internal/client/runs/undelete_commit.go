@@ -78,19 +78,8 @@ func (r *prefixRestoration) restoreManifest(
 		return err
 	}
 	return r.client.retryCommit(ctx, func() error {
-		return r.runAsCommitter(ctx, run, commit)
+		return r.client.runWithIntent(ctx, r.bucket, key, run.Manifest.Files, commit)
 	})
-}
-
-// runAsCommitter is runWithIntent for the undelete of a manifest. An ordinary file gets no intent, since that would
-// mark it as a run.
-func (r *prefixRestoration) runAsCommitter(
-	ctx context.Context, run RunInfo, commit func(objectio.Condition) error,
-) error {
-	if GetManifestOrigin(run.ManifestInfo) == OriginFile {
-		return commit(objectio.Condition{})
-	}
-	return r.client.runWithIntent(ctx, r.bucket, run.ManifestInfo.Key, run.Manifest.Files, commit)
 }
 
 // renewFiles renews a version with the content of each file below directory, in batches.

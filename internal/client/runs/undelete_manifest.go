@@ -141,7 +141,7 @@ func (r *prefixRestoration) undeleteManifest(
 	if len(files) == 0 {
 		return r.client.objects.Undelete(ctx, r.bucket, key, options)
 	}
-	err = r.runAsCommitter(ctx, run, func(intent objectio.Condition) error {
+	err = r.client.runWithIntent(ctx, r.bucket, key, files, func(intent objectio.Condition) error {
 		err := r.renewFiles(ctx, getManifestDirectory(key), files, deleteConcurrency, r.renewCurrentFile)
 		if err != nil {
 			return err

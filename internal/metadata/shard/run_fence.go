@@ -235,8 +235,15 @@ func (t *transaction) markRunCommit(previous, object *protocol.Object) {
 	if t.getRevision() < protocol.Revision4 {
 		return
 	}
+	isSourceMarked := object.GetIsRunCommit()
 	object.IsRunCommit = nil
 	if !runfence.IsManifestKey(t.command.Key) {
+		return
+	}
+	// The intent orders the undelete of an ordinary file against removals, but does not make it a run.
+	isUndelete := (t.getRevision() >= protocol.Revision5) && (t.command.GetUndelete() != nil)
+	if isUndelete && !isSourceMarked && !object.HasManifestType() {
+		object.IsRunCommit = new(false)
 		return
 	}
 	// The key has held these bytes ever since the run's commit.
