@@ -21,3 +21,5 @@ The runs used the race detector's random scheduling without its checks, through 
 **Not shown.** `TestOverloadIsRefusedAndEndsPromptly` once had a put of 469 ms, 2 s after its overload. This cause would explain that, if most servers were still avoided. It did not recur in 1,440 runs of a traced copy before the fix, whose slowest such put took 76 ms.
 
 **Test.** `TestAvoidedServersAreUsedOnceTheOthersAreAsSlow`.
+
+**Review.** A model that had not written the change read it, and found no defect. It did not repeat the measurements.

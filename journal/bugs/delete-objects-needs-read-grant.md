@@ -7,3 +7,5 @@ A tester (a model) sent DeleteObjects with only a write grant. It got 403 for th
 **Fix.** It lists as a node, after it has checked the client's write grant on that key. The result decides only the order of the deletes.
 
 **Test.** `TestDeleteObjectsOfSeveralVersionsNeedsNoReadGrant`.
+
+**Review.** A model that had not written the change read it, and found no defect.

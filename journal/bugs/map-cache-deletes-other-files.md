@@ -8,3 +8,5 @@ A tester (a model) passed a job's scratch directory to `WithMapCache`. The first
 Up to 16 files of v0.5.0 stay in the directory.
 
 **Test.** `TestConcurrentCommandsShareABoundedCache`.
+
+**Review.** A model that had not written the change read it, and found no defect. The changed test asserts more than before.

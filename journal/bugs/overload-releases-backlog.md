@@ -18,3 +18,5 @@ In the limiter's model, one client at five times the capacity put seconds of wor
 **What remains.** The old backlog is still served, which takes up to 20 s, and the bound is for each client. Only a refusal after more than 1.8 s, or an earlier detection, would remove that work.
 
 **Test.** `TestStartOfOverloadDelaysNoOtherClient`.
+
+**Review.** A model that had not written the change read it, and found no defect. It did not repeat the measurements.

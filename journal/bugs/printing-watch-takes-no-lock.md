@@ -7,3 +7,5 @@ A tester (a model) started a trigger while an older, printing watch still used i
 **Fix.** Every watch with a cursor file creates and locks it. Two printing watches can therefore no longer share a cursor.
 
 **Test.** `TestPrintingWatchExcludesOtherWatchesFromItsCursor`.
+
+**Review.** A model that had not written the change read it. A printing watch now also fails on a file system that refuses `flock`, as a trigger does; it did not run that.

@@ -9,3 +9,5 @@ A tester (a model) deleted an object and its bucket during a `get`, and recovere
 **Safety.** The value is that which the shard compared before the recovery, so a later key stays excluded. A recovery by v0.5.0 has left only the later epoch, which errs toward a refusal.
 
 **Test.** `TestRecoveryChangesNoAccessToDeletedBucket`.
+
+**Review.** A model that had not written the change read it and the other uses of a key's epoch, and found no defect.

@@ -57,3 +57,5 @@ The shard applies all of this only from revision 5, and reads only its own rows.
 | Treat a copy without the content type as a run | The files of an unfinished publish could form one, and existing triggers would start for more prefixes. |
 | Show a copy as a run once the sizes agree | A watch and a mount would disagree again. |
 | Show every object that a renewal has made immutable | A removal would then show a part of the run. |
+
+**Review.** A model that had not written the change checked the argument against the code, and ran publishes, copies, changes of metadata and undeletes under mounts of both releases, also with a metadata server of v0.5.0. It found [an undelete without an intent](undelete-of-untyped-manifest-has-no-intent.md). A change of metadata that drops the type now also repeats a trigger, as one that keeps it always did; the manual says so.

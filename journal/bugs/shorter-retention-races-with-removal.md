@@ -21,3 +21,5 @@ A version that is retired in the same tick after the change is in it too, and st
 **Cost.** One comparison for each bucket with retained versions and tick. A client of v0.5.0 does not set the flag, and keeps the race.
 
 **Tests.** `TestUnforcedUpdateKeepsVersionThatIsRetainedMeanwhile`, `TestUnforcedPolicyShortensNoRetainedVersion` and `TestEarlierLifetimeCoversOnlyEarlierVersionsUntilAPolicyIsForced`.
+
+**Review.** A model that had not written the change read it, and found no defect: the stored policy omits the flag, so replicas of v0.5.0 write the same row. With real processes, five versions that it kept survived restarts, could be undeleted, and ended with `--force`.

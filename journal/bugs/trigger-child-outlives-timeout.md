@@ -7,3 +7,5 @@ A tester (a model) ran a script whose child ignores SIGTERM. The children of thr
 **Fix.** It waits until the process group is empty, and kills what remains after 10 s.
 
 **Test.** `TestStopKillsChildThatOutlivesTheCommand`.
+
+**Review.** A model that had not written the change read it. If the watch is PID 1, nobody reaps an orphan, so the stop should take the whole 10 s; it did not run that.

@@ -13,3 +13,5 @@ A skipped run would be lost, since a repeated `publish` restores the files witho
 A plain watch checks nothing, since that would cost watchers times files.
 
 **Tests.** `TestTriggers/incomplete` fails without the fix. `TestDeferredRunIsReportedAgainOnceItIsComplete` covers the cursor.
+
+**Review.** A model that had not written the change stopped or killed a trigger 30 times with 40 deferred runs. It delivered none early, and each once after its repair.

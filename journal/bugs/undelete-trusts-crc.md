@@ -9,3 +9,5 @@ A tester (a model) uploaded, in parts, other bytes with the size and the CRC-64 
 **Cost.** Equal bytes with other part boundaries are refused too. The key already has those bytes.
 
 **Test.** `TestUndeleteOverImmutableVersionNeedsMoreThanEqualCRCs`.
+
+**Review.** A model that had not written the change read it, and found no defect. A bucket is write-once only from its creation, as the exemption requires.

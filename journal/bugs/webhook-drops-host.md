@@ -10,3 +10,5 @@ Testers (models) found four faults of `watch --webhook`.
 | No retry arrived after a balancer's failover | A timeout of HTTP/2 resets only its stream | Each try opens a connection, which costs a handshake for each run |
 
 **Tests.** `TestWebhookSendsHostAndOmitsComments` and `TestWebhookOpensAConnectionForEachTry`.
+
+**Review.** A model that had not written the change read it, and found no defect.

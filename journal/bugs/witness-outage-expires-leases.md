@@ -12,3 +12,5 @@ A lease that returns lasts for about 4 s or more, in which readers renew. Nothin
 **Cost.** Two clock readings for each led shard and tick.
 
 **Tests.** `TestWitnessOutageExpiresNoLease`. `TestGenerationWithAllVotersDeletesNothingWithoutTheWitnesses` relied on those ticks to reach the deletion guard. It gained a second case, in which the garbage expires before the lease does, and which detects the guard's mutant.
+
+**Review.** A model that had not written the change read it, and found no defect. The changed test still detects both mutants of the deletion guard.
