@@ -86,7 +86,8 @@ func TestUndeleteOfManifestWithoutContentTypeRacesWithRemoval(t *testing.T) {
 
 				_, err := f.undeletePrefix(bucket, "copies")
 				require.NoError(t, err)
-				require.Empty(t, f.readKeys(f.startWatcher(client.WatchOptions{RunsOnly: true, Prefix: "copies/"})))
+				watcher := f.startWatcher(client.WatchOptions{RunsOnly: true})
+				require.Equal(t, []string{"original/manifest.json"}, f.readKeysWithin(watcher, 5*time.Second))
 			})
 		})
 	}
