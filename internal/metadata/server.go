@@ -176,6 +176,8 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 
 func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterMap) (*multiraft.Host, error) {
 	cacheBytes := s.options.CacheBytes
+	// The previous store may have belonged to another genesis.
+	s.shardStates.bucketNames.Clear()
 	return multiraft.Open(multiraft.Options{
 		Sizes: multiraft.Sizes{
 			BlockCacheBytes: cacheBytes, MaxLogBytes: cacheBytes, MaxOpenTableCount: s.options.MaxCachedFileCount,

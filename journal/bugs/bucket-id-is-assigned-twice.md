@@ -9,7 +9,7 @@ The next bucket got the ID of the lost bucket `private`, and a key with a grant 
 A server compares the hashes of all its replicas with its map wherever it checks a grant, and refuses a bucket whose name differs.
 
 **Safety.** The change only adds a refusal, which has no effect. The hash comes from the entry, so applying stays deterministic. It is in the row that counts the objects, so every replica and every snapshot with an object has it,
-and a server registers it before that replica serves. A bucket that a recovery names `recovered-ID` is exempt, and has no grants.
+and a server registers it before that replica serves. It forgets the hashes with its store: a first version kept those of an empty cluster through a restore. A bucket that a recovery names `recovered-ID` is exempt, and has no grants.
 
 **Rejected.** A random nonce would also separate two creations of one name, but needs a field in the map, and a rule for the buckets that a recovery restores. Random gaps between IDs only make a repetition less likely.
 

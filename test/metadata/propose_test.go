@@ -31,6 +31,9 @@ func (f *fixture) newCommit(key string, diskIDs ...protocol.DiskID) *protocol.Co
 			AttemptId: attemptID[:], Size: 100, DataFragmentCount: 1, DiskIds: diskIDs,
 			Checksums: make([]uint64, len(diskIDs)),
 		}
+		commit.Span = &protocol.Span{
+			Size: 100, Key: make([]byte, protocol.SpanKeyBytes), LastTag: make([]byte, protocol.ChunkTagBytes),
+		}
 	}
 	return &protocol.Command{BucketId: f.bucketID, Key: key, Operation: &protocol.Command_Commit{Commit: commit}}
 }

@@ -139,6 +139,9 @@ func TestLateCommitKeepsZoneSurvival(t *testing.T) {
 		repeated, err := staged.Commit(t.Context(), client.CommitOptions{})
 		require.NoError(t, err)
 		require.Equal(t, committed.Version, repeated.Version)
+		if testing.Short() {
+			return // The collection of the unused copies takes several simulated minutes.
+		}
 		f.startNodes(f.listZoneServers("zone-0")...)
 		time.Sleep(2 * f.refreshView().Settings().StageTimeout())
 		f.requireReclaimed()

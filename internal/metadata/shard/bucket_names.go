@@ -31,6 +31,9 @@ func (n *BucketNames) addHash(bucketID protocol.BucketID, nameHash uint64) {
 	}
 }
 
+// Clear forgets all hashes. No shard may be loaded.
+func (n *BucketNames) Clear() { n.hashes.Clear() }
+
 // CheckBucket fails if a shard has stored objects under the ID of bucket and another name.
 func (n *BucketNames) CheckBucket(bucket *protocol.Bucket) error {
 	storedHash, isStored := n.hashes.Load(bucket.Id)
