@@ -195,7 +195,8 @@ func TestLeadershipMoveFailsNoQueuedRead(t *testing.T) {
 			return err
 		})
 		visitCounts := make([]atomic.Int64, len(keys))
-		err := f.store.GetObjectClient().StatBatch(f.ctx, bucket, keys, false, func(index int, state objectio.KeyState) {
+		objects := f.store.GetObjectClient()
+		err := objects.StatBatch(f.ctx, bucket, keys, false, func(index int, state objectio.KeyState) {
 			visitCounts[index].Add(1)
 			assert.Equal(t, index == 0, state.Info.Version == 0, keys[index])
 		})

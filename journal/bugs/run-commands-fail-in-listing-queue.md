@@ -55,7 +55,7 @@ All of the following ran on four cores of a machine with a load average above 10
 | Load | Build | Failed |
 |---|---|---|
 | 240 commands, one metadata server | v0.5.0; now | 0; 0 |
-| 480 commands | v0.5.0; now | 475; 0 in each of 4 runs |
+| 480 commands | v0.5.0; now | 475; 0 in each of 5 runs |
 | 960 commands, three servers | without reports for commits | 7 |
 | | with them, and cause 6 | 97, at least 14 of them on a full test disk |
 | | without cause 6, but two moves ended a query | 12 |
@@ -63,7 +63,8 @@ All of the following ran on four cores of a machine with a load average above 10
 
 With a key for each of 2,500 listing clients, the largest server had 613 MiB, and 2,573 listings succeeded without an error, against 2,556 with one key.
 With 5,000 it had 888 MiB, and 3,821 succeeded against 4,901. Then 1,634 and 406 timed out: the generator is one process, which needs more than its 20,000 descriptors once it opens tunnels.
-With the generator on other cores, none of 5,878 failed with one key.
+With one key and the generator on other cores, none failed in seven runs. Their listings a second were 194 with 1,000 clients, 163 with 2,000, 187 with 2,500, 124 with 4,000, and 119, 75 and 141 with 5,000.
+The load average moved between 80 and 370 meanwhile, so this does not show whether goodput falls; in simulated time it stays above 90%. The servers still received about 1.5 requests for each listing, since a client abandons one that meets a silence before its first report.
 
 ## Safety
 
