@@ -68,6 +68,7 @@ func TestRepairUsesEveryServersRate(t *testing.T) {
 		options.Settings.DataFragments = 1
 		options.Settings.ParityFragments = 1
 		options.Settings.RepairRate = rateBytes
+		options.Settings.ObjectLayout = protocol.ObjectLayout1 // putMirroredObject does not encrypt.
 	}
 	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
 		view, err := f.router.Refresh(t.Context())
