@@ -67,6 +67,9 @@ A sweep's lookup reads up to two rows and one history more for each candidate. N
 **Test.** `TestCommandsAgreeWithModel` draws 120 steps: puts, tags, nested runs, removals and undeletes at both sites, a recovery, and commands in both directions, a fifth of which are stopped or refused midway.
 Its model learns who wrote each version from the history, and reads no stamp. The earlier code failed 20 of 24 histories. `-property-seeds 150` runs 300.
 
+**Review.** A model that had not written the change compared the table with the code, and found that each write and delete passes the guard. It found two faults in the guard's inputs, both fixed: [a stamp that another writer had kept](bugs/mirror-rewritten-copy-keeps-stamp.md),
+and [a nested manifest without its file](bugs/mirror-nested-manifest-lacks-file.md). Tags have no version, so the guard cannot tell a copy's changed tags from those that it had from the source.
+
 ### Absent keys in a cluster
 
 `if_absent` cannot tell "never written" from "deleted". So a paused process wrote version 1 after another had copied and deleted version 2.

@@ -52,3 +52,8 @@ func (m *Mirror) LimitQueueToOneBatch() { m.queueCapacity = minBatchWeight }
 
 // LimitProblems replaces maxProblemCount.
 func (m *Mirror) LimitProblems(problemCount int) { m.status.problemCapacity = problemCount }
+
+// LimitRunBudgetToOneManifest requires that no manifest exceeds minManifestWeightBytes.
+func (m *Mirror) LimitRunBudgetToOneManifest() {
+	m.runBudget = semaphore.NewWeighted(minManifestWeightBytes)
+}

@@ -159,3 +159,44 @@ func TestFailbackRestoresContentThatWasReclaimedBeforeRecovery(t *testing.T) {
 		siteA.requireText("reclaimed", content)
 	})
 }
+
+func TestFailbackWritesNoNestedManifestBesideLaterVersionOfItsFile(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		siteA.putText("project/1/a", "1")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteA.putText("project/1/a", "2")
+		siteB.publishInPlace("project/1")
+		siteB.publishInPlace("project")
+		_, _ = catchUp(siteB, siteA, mirror.Options{})
+		require.Equal(t, []string{"project/1/a"}, siteA.listKeys())
+		requireConflicts(siteB, siteA, mirror.Options{}, "project/1/manifest.json", "project/manifest.json")
+		siteA.requireText("project/1/a", "2")
+
+		siteA.deleteKey("project/1/a")
+		requireCatchUp(siteB, siteA, mirror.Options{ReplacesConflicts: true})
+		siteA.requireRun("project/1", "")
+		siteA.requireRun("project", "")
+	})
+}
+
+// A program at site B passes the SystemMetadata of Stat to its write, and keeps the size.
+func TestWriteWithSystemMetadataOfCopyHasNoStamp(t *testing.T) {
+	runWithSites(t, func(_ *testing.T, siteA, siteB *site) {
+		keys := []string{"changed", "described", "uploaded"}
+		for _, key := range keys {
+			siteA.putText(key, "1")
+		}
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteB.putWithOptions("changed", "2", client.PutOptions{SystemMetadata: siteB.statKey("changed").SystemMetadata})
+		siteB.putWithOptions("described", "1", client.PutOptions{
+			SystemMetadata: siteB.statKey("described").SystemMetadata, UserMetadata: map[string]string{"qc": "failed"},
+		})
+		uploadOptions := client.UploadOptions{SystemMetadata: siteB.statKey("uploaded").SystemMetadata}
+		siteB.putInParts("uploaded", uploadOptions, "2")
+		requireConflicts(siteB, siteA, mirror.Options{}, keys...)
+		requireConflicts(siteA, siteB, mirror.Options{}, keys...)
+		siteA.putText("changed", "3")
+		requireConflicts(siteA, siteB, mirror.Options{}, keys...)
+		siteB.requireText("changed", "2")
+	})
+}

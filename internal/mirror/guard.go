@@ -26,6 +26,7 @@ var (
 	errListedFile      = fmt.Errorf("%w: the target has other content, and %w", errConflict, runs.ErrFileIsListed)
 	errWriteOnce       = fmt.Errorf("%w: the target's bucket is write-once, and has other content", errConflict)
 	errDeletedOriginal = fmt.Errorf("%w: the target has deleted the original of this copy", errConflict)
+	errLaterAtTarget   = fmt.Errorf("%w: the target has a later version than the run lists", errConflict)
 	errSourceIsOlder   = fmt.Errorf("%w: the target has a version that a recovery of the source may have lost",
 		errConflict)
 )

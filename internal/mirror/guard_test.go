@@ -1,7 +1,9 @@
 package mirror_test
 
 import (
+	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -321,5 +323,51 @@ func TestConflictsOfFilesDoNotHideTheirManifestFromSweep(t *testing.T) {
 		directory := source.publishFiles("42", map[string]string{"a": "2"})
 		target.waitForText("42/manifest.json", source.requireAnyText("42/manifest.json"))
 		target.requireRun("42", directory)
+	})
+}
+
+// The enclosing run holds all of runBudget, so its nested runs share nestedRunTurn.
+func TestNestedRunsBeyondMemoryBudgetAreCopiedSequentially(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		for _, prefix := range []string{"project/1", "project/2", "project/3"} {
+			source.publishFiles(prefix, map[string]string{"a": "1"})
+		}
+		source.publishInPlace("project")
+		var activeCount, overlapCount atomic.Int32
+		target.beforeWrite = func(key string) {
+			if strings.HasSuffix(key, "/manifest.json") {
+				overlapCount.Add(activeCount.Add(1) - 1)
+				time.Sleep(time.Second)
+				activeCount.Add(-1)
+			}
+		}
+		m, closeAll := newMirror("mirror", source, target, mirror.Options{})
+		defer closeAll()
+		m.LimitRunBudgetToOneManifest()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, m.CopyAsRunFile(ctx, "project/manifest.json"))
+		require.Zero(t, overlapCount.Load(), "nested manifests were in memory concurrently")
+		require.EqualValues(t, 4, m.GetStatus().CopiedRunCount)
+		target.requireRun("project", "")
+	})
+}
+
+// The target loses a file between its copy and the next lookup, while the source has the whole run.
+func TestNestedRunWhoseFileIsDeletedAtTargetIsCopiedAgain(t *testing.T) {
+	runWithEachTarget(t, func(t *testing.T, source, target *site) {
+		directory := source.publishFiles("project/1", map[string]string{"a": "1", "b": generateContent(5 << 20)})
+		p := newPause()
+		target.beforeWrite = p.waitAtKey("project/1/b")
+		m, closeAll := newMirror("paused", source, target, mirror.Options{})
+		defer closeAll()
+		result := make(chan error)
+		go func() { result <- m.CopyAsRunFile(t.Context(), "project/1/manifest.json") }()
+		<-p.reached
+		target.waitForText("project/1/a", "1")
+		target.deleteKey("project/1/a")
+		close(p.released)
+		require.NoError(t, <-result)
+		target.requireRun("project/1", directory)
 	})
 }

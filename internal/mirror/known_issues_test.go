@@ -6,11 +6,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/mirror"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -115,5 +118,70 @@ func TestKnownIssueWriteAfterTwoRecoveriesReplacesLostVersion(t *testing.T) {
 		source.putText("key", "later")
 		_, _ = catchUp(source, target, mirror.Options{})
 		testutil.RequireKnownIssue(t, target.requireAnyText("key") == "later", "the only copy is replaced")
+	})
+}
+
+func TestKnownIssueS3CopyWithChangedMetadataCountsAsMirrored(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("key", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		copied := target.statKey("key")
+		copied.UserMetadata["consent"] = "withdrawn"
+		target.putWithOptions("key", "1", client.PutOptions{UserMetadata: copied.UserMetadata, ETag: copied.ETag})
+		_, err := catchUp(source, target, mirror.Options{})
+		testutil.RequireKnownIssue(t, err == nil, "the mirror has caught up, and the copy has other metadata")
+	})
+}
+
+// startMinimalSite simulates hours in seconds.
+func startMinimalSite(t *testing.T) *site {
+	cluster := simcluster.Start(t, func(options *simcluster.Options) {
+		options.MetadataCount, options.StorageCount = 1, 2
+		options.Settings.ShardCount, options.Settings.ReplicaCount = 1, 1
+		options.Settings.DataFragments, options.Settings.ParityFragments = 1, 1
+	})
+	return &site{Cluster: cluster, Client: cluster.NewClient("user"), t: t}
+}
+
+func TestKnownIssueExpiredRemovalRecordKeepsEarlierDelay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		source, target := startMinimalSite(t), startMinimalSite(t)
+		require.NoError(t, source.CreateBucket(t.Context(), bucket, client.BucketOptions{}))
+		// It exceeds twice removalPeriodMs, for which a shard keeps the record of a removal.
+		const idleDuration = 130 * time.Minute
+		options := newDeleteOptions(t)
+		options.DeleteDelay = idleDuration + time.Minute
+		source.putText("key", "1")
+		requireCatchUp(source, target, options)
+		source.deleteKey("key")
+		require.EqualValues(t, 1, requireCatchUp(source, target, options).PendingDeleteCount)
+		source.putText("key", "1")
+		time.Sleep(2 * time.Minute)
+		source.deleteKey("key")
+		time.Sleep(idleDuration)
+		status := requireCatchUp(source, target, options)
+		testutil.RequireKnownIssue(t, status.DeletedObjectCount == 1, "the delete precedes the end of DeleteDelay")
+	})
+}
+
+// The second manifest lists other versions, so the checksum in its removal record is not that of the copy.
+func TestKnownIssueRepublishedRunKeepsEarlierDelayBesideOtherContent(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		options := newDeleteOptions(t)
+		options.DeleteDelay = 10 * time.Second
+		directory := source.publishFiles("42", map[string]string{"a": "1"})
+		requireCatchUp(source, target, options)
+		source.removeRun("42")
+		requireCatchUp(source, target, options)
+		_, err := source.Publish(t.Context(), directory, bucket, "42", client.PublishOptions{})
+		require.NoError(t, err)
+		time.Sleep(options.DeleteDelay)
+		source.removeRun("42")
+		source.publishFiles("42", map[string]string{"a": "2"})
+		_, _ = catchUp(source, target, options)
+		isReplaced := target.requireAnyText("42/a") == "2"
+		testutil.RequireKnownIssue(t, isReplaced, "the replacement precedes the end of DeleteDelay")
 	})
 }

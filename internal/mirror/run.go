@@ -305,12 +305,31 @@ func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) err
 	if err == nil {
 		missing, err = r.copyFiles(ctx, missing)
 	}
-	// The source's object is in parts, or has been replaced meanwhile.
-	for _, file := range missing {
-		r.recordLacking(file)
+	if (err == nil) && (len(missing) > 0) {
+		err = r.classifyUncopiedFiles(ctx, missing)
 	}
 	for _, file := range files {
 		r.versions = append(r.versions, r.windowVersions[file.Path])
+	}
+	return err
+}
+
+// classifyUncopiedFiles concerns files that the target lacks after copyFiles. It fails if the source has one of them,
+// since isSavedManifest would otherwise admit the manifest of a whole run without that file.
+func (r *runCopy) classifyUncopiedFiles(ctx context.Context, files []runs.ManifestFile) error {
+	states, err := r.lookUpSource(ctx, r.listKeys(files), objectio.LookupBatchOptions{IncludesMetadata: true})
+	for index, state := range states {
+		key := r.directory + files[index].Path
+		switch {
+		case runs.MatchFile(state.Info, files[index]) != runs.FileMatches:
+			// The source's object is in parts, or has been replaced meanwhile.
+			r.recordLacking(files[index])
+		case r.getOriginalVersion(state.Info) != 0:
+			return fmt.Errorf("its file %q: %w", key, errLaterAtTarget)
+		default:
+			return fmt.Errorf("%w: its file %q was replaced or deleted at the target",
+				objectio.ErrPreconditionFailed, key)
+		}
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // stampName is the metadata entry of a stamp: system metadata in a cluster, and user metadata in an S3 store.
-const stampName = "cpstore-mirror"
+const stampName = objectio.MirrorStampName
 
 // layoutName is the user metadata entry that binds a stamp to the content in an S3 store; see encodeLayout.
 const layoutName = "cpstore-mirror-layout"

@@ -144,7 +144,7 @@ func buildPutOptions(w *write) objectio.PutOptions {
 	options.IfAbsent = w.previous.isAbsent()
 	options.IfVersion = w.previous.Version
 	options.UserMetadata, options.SystemMetadata = w.copyMetadata()
-	options.SystemMetadata[stampName] = w.stamp.encode(w.source)
+	objectio.SetMirrorStamp(&options, w.stamp.encode(w.source))
 	hasDefaultETag := hasContentChecksum(w.source) && strings.HasPrefix(w.source.ETag, w.source.Checksum.String())
 	if !hasDefaultETag {
 		options.ETag = w.source.ETag

@@ -14,10 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/mirror"
 )
 
@@ -118,6 +122,22 @@ func TestStampOfEarlierReleaseIsVerifiedBeforeOverwrite(t *testing.T) {
 		}
 		requireConflicts(source, target, mirror.Options{}, "changed")
 		target.requireText("intact", "2")
+	})
+}
+
+func TestStampOfEarlierReleaseIsVerifiedBeforeDelete(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("changed", "1")
+		source.putText("intact", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		for key, content := range map[string]string{"changed": "x", "intact": "1"} {
+			metadata := map[string]string{"cpstore-mirror": target.statKey(key).UserMetadata["cpstore-mirror"]}
+			target.putWithOptions(key, content, client.PutOptions{UserMetadata: metadata})
+			source.deleteKey(key)
+		}
+		mirrorDeletes(source, target)
+		require.Equal(t, []string{"changed"}, target.listKeys())
 	})
 }
 
@@ -290,5 +310,78 @@ func TestSweepAbortsUploadsBeyondOnePage(t *testing.T) {
 		})
 		requireCatchUp(source, target, options)
 		require.EqualValues(t, 1001, abortCountAtDelete.Load())
+	})
+}
+
+// ignoreEncodingType makes the gateway reply to the next mirror as a store without the parameter encoding-type does.
+func (s *site) ignoreEncodingType() {
+	config := s.NewClientConfig("mirror")
+	credentials := aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey}
+	s.interceptRequests(func(request *http.Request) int {
+		query := request.URL.Query()
+		if !query.Has("encoding-type") {
+			return 0
+		}
+		query.Del("encoding-type")
+		request.URL.RawQuery = query.Encode()
+		payloadHash := request.Header.Get("X-Amz-Content-Sha256")
+		assert.NoError(s.t, v4.NewSigner().SignHTTP(
+			s.t.Context(), credentials, request, payloadHash, "s3", awssign.DefaultRegion, time.Now()))
+		return 0
+	})
+}
+
+func TestListedKeysAreDecodedOnlyWithEncodingTypeInReply(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		// A lookup lists the target only for at least minKeysPerListing keys.
+		keys := []string{"100%", "a b", "a+b"}
+		for index := range 20 {
+			keys = append(keys, fmt.Sprint("b%41+", index))
+		}
+		for _, key := range keys {
+			source.putText(key, "1")
+		}
+		options := newDeleteOptions(t)
+		catchUpWithoutEncoding := func() mirror.Status {
+			target.ignoreEncodingType()
+			return requireCatchUp(source, target, options)
+		}
+		require.EqualValues(t, len(keys), catchUpWithoutEncoding().CopiedObjectCount)
+		require.Zero(t, catchUpWithoutEncoding().CopiedObjectCount)
+		require.Zero(t, requireCatchUp(source, target, options).CopiedObjectCount)
+
+		upload, err := target.CreateUpload(t.Context(), bucket, "a+b", client.UploadOptions{})
+		require.NoError(t, err)
+		for _, key := range keys {
+			source.deleteKey(key)
+		}
+		require.EqualValues(t, len(keys), catchUpWithoutEncoding().PendingDeleteCount)
+		time.Sleep(options.DeleteDelay)
+		catchUpWithoutEncoding()
+		require.Empty(t, target.listKeys())
+		_, err = target.GetUpload(t.Context(), bucket, "a+b", upload.UploadID)
+		require.ErrorIs(t, err, client.ErrUploadNotFound)
+	})
+}
+
+// HeadObject hides tags from an access key without s3:GetObjectTagging, so the mirror could never remove them.
+func TestTagsAreNotWrittenWithoutPermissionToReadThem(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("key", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		tags := map[string]string{"consent": "given"}
+		require.NoError(t, source.SetTags(t.Context(), bucket, "key", tags))
+		target.interceptRequests(func(request *http.Request) int {
+			if (request.Method == http.MethodGet) && request.URL.Query().Has("tagging") {
+				return http.StatusForbidden
+			}
+			return 0
+		})
+		requireConflicts(source, target, mirror.Options{}, "key")
+		require.Empty(t, target.statKey("key").Tags)
+
+		requireCatchUp(source, target, mirror.Options{})
+		require.Equal(t, tags, target.statKey("key").Tags)
 	})
 }

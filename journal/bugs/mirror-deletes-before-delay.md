@@ -9,3 +9,5 @@ Found by a tester (a model). The run had been removed, restored and removed agai
 A return that no mirror has seen, in a bucket without a retention, and whose removal is over an hour old at the next sweep, has left no record. The upgrade restarts each delay once.
 
 **Test.** `TestEachRemovalStartsItsOwnDelay`, `TestDeleteMarkerShowsLatestRemovalAfterItsRowHasExpired`. [The design](../mirror.md) has the safety argument and the cost.
+
+**Review.** A model that had not written the change found that the lookup only reads, and showed two gaps, which are known issues. One is the expired record. The other is a run that was published again, removed and replaced between two sweeps: its removed manifest lists other versions, and so does not count as the copy's own.

@@ -8,4 +8,4 @@ Found by a tester (a model). A file name had a control character. Each command e
 
 A model's review of the S3 client added these fixes: keys are unescaped only if the reply says so, the uploads of a key are listed beyond one page, only a refusal proves the store's conditions, tags need the right to read them, and no pooled buffer outlives its request.
 
-**Test.** `TestKeyThatS3StoreRefusesDelaysNoOther`, `TestSweepAbortsUploadsBeyondOnePage`, `TestFailedRepetitionProvesNoCondition`. [The design](../mirror.md) has the safety argument and the cost.
+**Test.** `TestKeyThatS3StoreRefusesDelaysNoOther`, `TestSweepAbortsUploadsBeyondOnePage`, `TestFailedRepetitionProvesNoCondition`, `TestListedKeysAreDecodedOnlyWithEncodingTypeInReply`, `TestTagsAreNotWrittenWithoutPermissionToReadThem`. [The design](../mirror.md) has the safety argument and the cost.

@@ -13,3 +13,5 @@ That left the run broken meanwhile, and for good if B was immutable. So the mani
 A model that read that fix found one gap: the writer ignored a refused abort, so a process with a create grant still committed beside another's overwrite. It now reports the manifest, and tries again.
 
 **Tests.** `TestManifestWaitsForOverwriteThatItMayNotAbort`, `TestLateOverwriteChangesNoFileOfRun`, `TestManifestFollowsNoOverwriteThatPrecedesItsAbort` and `TestComparisonRepairsFileOfRun`.
+
+**Review.** A model that had not written the change compared the three further aborts with the code, and found no gap beyond the known issues. It did not run MinIO.

@@ -2,6 +2,7 @@ package objectio
 
 // FitsInPack reports whether a member of a pack may have the metadata, the tags and the ETag of options.
 func FitsInPack(options PutOptions) bool {
-	attributes, tags, err := encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags)
+	systemMetadata := replaceMirrorStamp(options.SystemMetadata, options.mirrorStamp)
+	attributes, tags, err := encodeMetadata(options.UserMetadata, systemMetadata, options.Tags)
 	return (err == nil) && (len(attributes)+len(tags)+len(options.ETag) <= maxMemberMetadataBytes)
 }

@@ -48,6 +48,8 @@ type PutOptions struct {
 
 	// isResumable selects a resumableUpload for the first attempt. It requires Size and a source that can seek.
 	isResumable bool
+	// mirrorStamp replaces the entry MirrorStampName of SystemMetadata.
+	mirrorStamp string
 }
 
 // CommitOptions hold what a caller knows only after it has read the source.
@@ -413,6 +415,7 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 	object.Crc64 = s.crc64
 	object.IsImmutable = s.options.IsImmutable
 	var err error
+	systemMetadata = replaceMirrorStamp(systemMetadata, s.options.mirrorStamp)
 	object.Attributes, object.Tags, err = encodeMetadata(s.options.UserMetadata, systemMetadata, s.options.Tags)
 	return object, err
 }

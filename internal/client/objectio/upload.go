@@ -66,7 +66,8 @@ func (c *Client) CreateUpload(
 ) (info UploadInfo, err error) {
 	err = c.RunWithKey(ctx, "create upload of", bucket, key, func(t Target) error {
 		upload := &protocol.Upload{IsMultipart: true}
-		upload.Attributes, upload.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags)
+		systemMetadata := replaceMirrorStamp(options.SystemMetadata, "")
+		upload.Attributes, upload.Tags, err = encodeMetadata(options.UserMetadata, systemMetadata, options.Tags)
 		if err != nil {
 			return err
 		}
@@ -217,7 +218,8 @@ func (c *Client) CompleteUpload(
 		}
 		object.Crc64 = combineCRCs(parts)
 		object.IsImmutable = options.IsImmutable
-		object.Attributes, object.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags)
+		systemMetadata := replaceMirrorStamp(options.SystemMetadata, "")
+		object.Attributes, object.Tags, err = encodeMetadata(options.UserMetadata, systemMetadata, options.Tags)
 		if err != nil {
 			return err
 		}
