@@ -16,7 +16,8 @@ import (
 // ErrFileIsListed means that an object was not deleted, because a current manifest lists it.
 var ErrFileIsListed = errors.New("the manifest of a run lists it")
 
-// VisitManifestFiles passes the files that source lists to visit, in order, and keeps none. It stops at the first error.
+// VisitManifestFiles passes the files that source lists to visit, in order, and keeps none.
+// It stops at the first error.
 // manifest is the result of a lookup. isManifest is false for another program's file, even if some of its entries have
 // been visited. An unknown format is such a file, unless the manifest is published.
 func VisitManifestFiles(
