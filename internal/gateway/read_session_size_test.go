@@ -212,6 +212,23 @@ func TestMoveOfMcKeepsChangedSourceUnderAnyVersion(t *testing.T) {
 	}
 }
 
+// The MinIO SDK for Python sends the Accept-Encoding of mc's GETs with every request.
+func TestMinIOPythonSDKIsNotClassifiedAsMc(t *testing.T) {
+	const encodings = "Accept-Encoding: identity"
+	runWithGateways(t, func(f *fixture) {
+		sdk := f.withUserAgent("MinIO (Linux; x86_64) minio-py/7.2.20")
+		f.overwriteKey()
+		sdk.send("GET /runs/key", nil, encodings).requireOK()
+		f.overwriteKey()
+		sdk.send("GET /runs?list-type=2", nil, encodings).requireOK()
+		sdk.send("GET /runs/key", nil, encodings, "Range: bytes=4-7").requireStatus(http.StatusPreconditionFailed)
+
+		f.overwriteSmallKey(1)
+		sdk.send("GET /runs/key", nil, encodings).requireOK()
+		sdk.send("DELETE /runs/key", nil, encodings).requireStatus(http.StatusNoContent)
+	})
+}
+
 func TestMoveOfMcKeepsNullVersionThatChangedBeforeGet(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		const nullVersion = "/runs/key?versionId=null"

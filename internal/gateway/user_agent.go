@@ -25,7 +25,7 @@ var uniqueInvocationIDProducts = []string{
 	"aws-sdk-java/2.", "aws-sdk-js/3.",
 }
 
-// minIOProduct starts the User-Agent of every program on minio-go.
+// minIOProduct starts the User-Agent of every program on minio-go, or on MinIO's SDK for another language.
 const minIOProduct = "MinIO "
 
 // hasUniqueInvocationIDs reports whether userAgent names one of uniqueInvocationIDProducts.
@@ -78,11 +78,11 @@ func isMinIOClient(userAgent string) bool {
 }
 
 // hasEncodingsOfMinIOClient recognizes the GETs, listings and deletes of a build of mc with any product.
-// minio-go itself sends no Accept-Encoding, and net/http's default is "gzip".
+// minio-go itself sends no Accept-Encoding, and net/http's default is "gzip". Python's default is "identity".
 func hasEncodingsOfMinIOClient(header http.Header) bool {
 	encodings := header.Get("Accept-Encoding")
 	isOfMinIOClient := (encodings == "identity") || (encodings == "zstd,gzip")
-	return isOfMinIOClient && strings.HasPrefix(header.Get("User-Agent"), minIOProduct)
+	return isOfMinIOClient && (findProduct(header.Get("User-Agent"), "minio-go/") != "")
 }
 
 // tool describes how a client reads an object. The zero value assumes nothing.

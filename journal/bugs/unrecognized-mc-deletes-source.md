@@ -14,3 +14,6 @@ In traces of mc 2025-08-13, that is `identity` on a GET, and `zstd,gzip` on a li
 **Limits.** A `User-Agent` without minio-go, or another product behind a proxy that rewrites `Accept-Encoding`: `TestKnownIssueUnrecognizedMcDeletesTruncatedSource`. An upload by the same reader reopens the key for such a build.
 
 **Tests.** `TestMoveOfMcKeepsChangedSourceUnderAnyProgramName`, `TestMoveOfMcKeepsChangedSourceUnderAnyVersion`.
+
+**Review.** A model that had not written the change found that it also matched the MinIO SDK for Python, whose `User-Agent` starts with `MinIO` too, and which sends `identity` with every request.
+With the real SDK, a delete after two GETs got 412, and a listing let a later range continue in another version. The rule now needs the product `minio-go`: `TestMinIOPythonSDKIsNotClassifiedAsMc`.
