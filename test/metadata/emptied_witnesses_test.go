@@ -60,3 +60,27 @@ func TestOperatorAcceptsEmptiedWitnesses(t *testing.T) {
 		require.NoError(t, f.statLatestKey(time.Minute))
 	})
 }
+
+// One of two witnesses is a quorum, so the map records its replacement as a loss, until the replica has caught up.
+func TestOnlyMetadataServerRestartsAfterWitnessReplacement(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 1
+		options.StorageCount = 2
+		options.Settings.ShardCount = 1
+		options.Settings.ReplicaCount = 1
+		options.Settings.DataFragments = 1
+		options.Settings.ParityFragments = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putObject("key", 100)
+		time.Sleep(20 * time.Second)
+		replaced := f.ListNodes(config.RoleStorage)[0]
+		replaced.PowerOff()
+		f.emptyNodes(replaced)
+		time.Sleep(20 * time.Second)
+
+		powerOffNodes(f.listMetadataNodes())
+		f.startNodes(f.listMetadataNodes()...)
+		f.requireContents()
+	})
+}

@@ -26,6 +26,7 @@ func (s *Service) runWitnessTransfers() {
 	defer unsubscribe()
 	updated := updatedMembers{}
 	var nextRetryTime time.Time
+	var attemptedGroupEpoch uint64
 	for retryIndex := 0; async.WaitForSignal(s.ctx, changed, planInterval) == nil; {
 		view, _, err := s.getLeaderView()
 		switch {
@@ -35,7 +36,10 @@ func (s *Service) runWitnessTransfers() {
 			s.reportTransferResult(s.transferWitnessState(view, updated))
 		case !slices.ContainsFunc(view.ListWitnessMembers(), updated.isOutdated):
 			retryIndex = 0
-		case time.Now().After(nextRetryTime):
+		// The record of a loss is a new group epoch. It can end before the backoff, and only a transfer that sees it
+		// completes the members.
+		case time.Now().After(nextRetryTime) || (view.GetWitnessGroup().Epoch != attemptedGroupEpoch):
+			attemptedGroupEpoch = view.GetWitnessGroup().Epoch
 			s.reportTransferResult(s.transferWitnessState(view, updated))
 			nextRetryTime = time.Now().Add(async.ComputeBackoff(retryIndex, planInterval, maxTransferRetryDelay))
 			retryIndex++
