@@ -22,3 +22,5 @@ Ending that needs the client's name hash in each of ten requests, which clients 
 **Limits.** A row from before revision 5 gets its hash at its next change. If the same name is created again and gets the same ID, it has the lost bucket's objects.
 
 **Test.** `TestBucketWithARepeatedIDShowsNoObjectOfTheFirst`.
+
+**Review.** A model that had not written the change checked that no row changes below revision 5, and that v0.5.0 applies the new stamp like none. After a restore that had lost an empty bucket, the next bucket worked.

@@ -19,3 +19,5 @@ A leader that is restarted more often than the retention deletes none.
 **Limits.** An ID from before revision 5 is only in the map. The retry of an update gets 404 if the bucket has been deleted since.
 
 **Tests.** `TestBucketRetriesAreRecognizedAfterManyLaterChanges`, `TestChangeRowsAreDeletedUpToExpiredEpoch`, `TestEpochExpiresOnlyAfterRetention`.
+
+**Review.** A model that had not written the change checked the argument against the code, and found no flaw.

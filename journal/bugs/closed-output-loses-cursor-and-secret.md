@@ -21,3 +21,5 @@ With cgo, which a plain `go install` uses if it finds a C compiler, it is a cons
 **Cost.** Two system calls at the start.
 
 **Tests.** `TestClosedOutputLosesNoCursorPositionAndNoSecret`, `TestClosedStreamsFailAndTheNullDeviceWorks`.
+
+**Review.** A model that had not written the change ran it on amd64. With a closed output, `put` and `rm` now exit with 1 after they have taken effect, which the changelog now says.

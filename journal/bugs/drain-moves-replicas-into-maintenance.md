@@ -9,3 +9,5 @@ Found by a tester (a model). With one rack in maintenance, the drain of a server
 **Cost.** Such a group can have two replicas in one rack until the maintenance ends, when the balancer separates them.
 
 **Test.** `TestDrainKeepsAMajorityOutsideMaintenance`.
+
+**Review.** A model that had not written the change read it, and found no flaw.

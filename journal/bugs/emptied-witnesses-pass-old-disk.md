@@ -20,3 +20,6 @@ An unverified store still counts in unanimous decisions, so a cluster whose meta
 **Limits.** A copy from before a store's first verification passes, as does any copy among witnesses of v0.5.0.
 
 **Tests.** `TestEmptiedWitnessesPassNoOldDisk`, `TestOperatorAcceptsEmptiedWitnesses`.
+
+**Review.** A model that had not written the change agreed with the argument, and found that [an older bug](emptied-witness-stays-incomplete.md) now caused an outage.
+Where a quorum is m witnesses, as with 1+1 on two machines, emptying those while the only metadata server is stopped needs the setting too.

@@ -17,3 +17,5 @@ its own query and counts n from the same map, reports the loss. A move (3, 4, 3)
 **Limit.** A replica samples its map four times a second. If the leader and its majority have all missed the whole period of a higher count, none reports the loss.
 
 **Test.** `TestLowerReplicaCountCountsAsLossOfSessions`.
+
+**Review.** A model that had not written the change checked the argument against the change, and found no flaw.

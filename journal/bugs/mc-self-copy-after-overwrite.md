@@ -18,3 +18,5 @@ A restoration gets 412 if a gateway of v0.5.0 has served its selection.
 **Limit.** A second mc of the same reader can select the version meanwhile: `TestKnownIssueSecondMcProcessLetsSelfCopyRestoreOldVersion`.
 
 **Tests.** `TestSelfCopyOfMcKeepsWriteAfterItsHead`, `TestMultipartSelfCopyOfMcNeedsSecondSelection`, `TestMcRestoresSelectedVersion`.
+
+**Review.** A model that had not written the change ran the former known-issue scenario, which passes, and ten restorations by the real mc, of 3 bytes and 65 MiB, which succeed.

@@ -16,3 +16,5 @@ At most one ID commits, since that closes the upload. The shared ID is that of v
 **Limits.** A request without an ID equals a retry: `TestKnownIssueCompletionWithoutInvocationIDGetsEarlierRefusal`. A gateway of v0.5.0 knows only the shared ID, so during an upgrade the tries of one call can get both 412 and a commit.
 
 **Test.** `TestNewCompletionIsNotBoundByRefusalOfAnotherCall`.
+
+**Review.** A model that had not written the change checked the argument against the code, and ran it with boto3 and `If-Match`. An aborted upload with equal parts still gets `NoSuchUpload`.

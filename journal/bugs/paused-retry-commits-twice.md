@@ -22,3 +22,5 @@ A check after the upload, or a later date of the row, would each leave a window:
 A suspension of the gateway's machine stops its monotonic clock, which leaves only the horizon.
 
 **Tests.** `TestTryDoesNotCommitHalfARetentionAfterLastRenewal`, `TestDelayedDeleteDoesNotCommitHalfARetentionAfterItsStart`, `TestRetryOfCopyWithUnknownOutcomeDoesNotCommit`, `TestSlowTryFailsAfterGapInRenewals`.
+
+**Review.** A model that had not written the change checked the argument against the code, and found no flaw. `TestSlowTryFailsAfterGapInRenewals` is as strict as before.

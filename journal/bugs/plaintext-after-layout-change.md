@@ -20,3 +20,5 @@ So does a running upload of v0.5.0, whose refused fragments stay on the disks un
 **Limit.** Each server enforces the layout from when it has the new map, normally within a heartbeat.
 
 **Tests.** `TestRunningPutEncryptsAfterTheChangeOfObjectLayout`, `TestShardRefusesNewPlaintextInObjectLayout2`.
+
+**Review.** A model that had not written the change checked the argument against the code. Six running puts from pipes by v0.5.0 failed at the change, and stored no object.

@@ -17,3 +17,5 @@ A refusal also keeps the writes from before the command.
 **Limit.** A majority that regains the witnesses between the last survey and the fence can acknowledge writes until its next poll. Witnesses of v0.5.0 report no stores.
 
 **Test.** `TestRecoveryRefusesWhileTheSilentMajorityReachesTheWitnesses`. The tester's script now stops at the refusal; a copy that accepts it finds no lost put.
+
+**Review.** A model that had not written the change checked the argument against the code, and found no flaw.

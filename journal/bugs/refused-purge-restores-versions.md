@@ -9,3 +9,5 @@ Found by a tester (a model). In a bucket with a retention, boto3's `object_versi
 **Cost.** No request. A refused target that names no entry keeps the newest one too.
 
 **Test.** `TestRefusedPurgeKeepsNewestDeleteMarker`. The tester's script printed the list `Deleted`, which the response now lacks; a copy that accepts its absence passes the same checks.
+
+**Review.** A model that had not written the change found the script's copy as strict as the original, and ran a purge of a key with three markers, which stayed deleted.

@@ -16,3 +16,5 @@ A backward step of the wall clock moves the baseline, so that it hides no later 
 **Limit.** As for the [generation lease](suspended-server-keeps-lease.md), a pause of both clocks is invisible.
 
 **Test.** `TestProposalDeadlinePassesDuringSuspension`.
+
+**Review.** A model that had not written the change checked the argument against the code, and found no flaw.

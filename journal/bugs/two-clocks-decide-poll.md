@@ -9,3 +9,5 @@
 **Limit.** A peer that is paused or cut off fails only when the poll ends, after 1 s. Two equal wrong clocks can then still decide, which costs refusals and unknown outcomes until the control leader returns.
 
 **Test.** `TestPollReplacesPeersThatAreDown`.
+
+**Review.** A model that had not written the change read it, and found no flaw.

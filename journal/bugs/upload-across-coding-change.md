@@ -18,3 +18,5 @@ After a change from 8+3 to 7+4 on eleven machines, the put failed, since its 8+4
 **Cost.** One decryption and encryption of the stripes in flight at a change, and one more stripe of memory for each. A client of v0.5.0 still stages the mixed coding.
 
 **Tests.** `TestUploadFromPipeSpansALowerDataFragmentCount`, which had asserted the mixed coding, `TestPutOfOneStripeSpansALowerDataFragmentCount` and `TestPlannedPacksFollowALowerDataFragmentCount`.
+
+**Review.** A model that had not written the change read it, and ran six puts from pipes across a change from 8+2 to 2+2 together with object layout 2. Each stored its content.
