@@ -20,3 +20,5 @@ and only read: its deletes are held until the confirmation.
 **Cost.** One descriptor in the row of each such pack, and a check of its fragments in each search. A merge needs free space.
 
 **Tests.** `TestAdoptionMergesStripeOfServersThatStartLater`, `TestDroppedFilesReturnWithDrainingServers`.
+
+**Review.** A model that had not written the change checked the argument against the code, and found no defect. Before revision 5 no displaced stripe is recorded, so there a drop from a first stripe stays final.

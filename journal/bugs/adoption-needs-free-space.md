@@ -47,7 +47,7 @@ The confirmation costs one scan of each shard's stripes.
 
 ## Limits
 
-[Four cases](../../docs/internals/recovery.md#adoption) still need a copy, and so free space.
+[Six cases](../../docs/internals/recovery.md#adoption) still need a copy, and so free space.
 
 ## Tests
 
@@ -55,3 +55,8 @@ The confirmation costs one scan of each shard's stripes.
 `TestAdoptionRunsWhileRepairsAndRewritesHoldEverySlot`, and those of `shard/adopt_test.go`.
 
 The first version counted a pack that needed no change as adopted. While one disk did not answer, count and search then followed each other without a pause.
+
+**Review.** A model that had not written the change checked the argument against the code, and found no loss. It restored backups of v0.5.0 on real processes beside
+that release's nodes, without a divergence, and simulated 80 recoveries with crashes and repeated restores. It found two more cases that need a copy: a partly adopted attempt, and storage servers of v0.5.0.
+The [known issue](../../docs/known-issues.md#a-recovery-on-full-disks) has no test of the latter, or of a changed placement rule.
+The random test had been limited to one removed server in each zone, after 6 of 300 seeds left stripes unspread. That hid no bug: their zones had too few servers for 6+3. The test now draws them again, and computes that.

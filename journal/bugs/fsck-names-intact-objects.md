@@ -10,3 +10,6 @@
   and reads no data again, since the disks have recorded their findings.
 - **Cost.** One request for each 4 verified fragments instead of 64.
 - **Tests.** `TestCheckOfSlowDisksVerifiesEveryStripe`, `TestCheckReportsUnansweredFragmentsAsUnchecked`, `TestCheckInspectsAPackOnceToNameUnreadableObjects`.
+
+**Review.** A model that had not written the change saw the test of the pack fail without the fix. By its reading, one gap remains, which it has not reproduced: a disk that rebuilds its index,
+or that was offline only during the scan of the stripes, has recorded no finding. The stripe then counts as degraded, but its objects may not be named.

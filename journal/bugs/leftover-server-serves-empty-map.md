@@ -39,3 +39,5 @@ a condition won twice, and `recover` then refused to dissolve that cluster.
 
 **Still open:** k + m empty storage servers. Two designs were reasoned, and not built. The refused connections of the original servers are evidence, but may come after the first client,
 or never after a power failure. A majority of the inventory's storage servers would decide it, but needs a new field in the node files of every existing cluster, which v0.5.0 cannot read.
+
+**Review.** A model that had not written the change for k + m servers saw both tests fail without it. `TestClientWaitsUntilAStripeFits` is stricter than the test that it replaces, since it also requires the wait.

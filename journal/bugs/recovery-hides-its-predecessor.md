@@ -19,3 +19,5 @@ record, so a restore that was interrupted 17 times refused its own backup; `Test
 **Cost.** About 30 bytes in the map for each earlier recovery of each group, at most 125 KB for 256 shards. A recovery by v0.5.0 records no predecessors.
 
 **Tests.** `TestBackupThatAnEarlierRecoveryOmittedIsArchived`, `TestRecoveryRefusesBackupThatAConfirmedRecoveryOmitted`, and `backup/lineage_test.go`.
+
+**Review.** A model that had not written the change checked the argument against the code, and found no defect. After two restores, control replicas of v0.5.0 and of this release showed no divergence.

@@ -74,12 +74,9 @@ func runRecoveryScenario(t *testing.T, scenario recoveryScenario, random *rand.R
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		servers := f.ListNodes(config.RoleStorage)
-		// Consecutive servers are in different zones, so each zone keeps three for a stripe of 6+3.
-		firstIndex := random.IntN(len(servers))
-		servers = slices.Concat(servers[firstIndex:], servers[:firstIndex])
-		retired, destroyed, drained, others := servers[0], servers[1], servers[2], servers[3:]
-		random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		lateServers := others[:scenario.lateServerCount]
+		random.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+		retired, destroyed, drained := servers[0], servers[1], servers[2]
+		lateServers := servers[3:][:scenario.lateServerCount]
 		f.putFullStripes("key-", 10)
 		for packIndex := range 4 {
 			f.publishSmallFiles(fmt.Sprint("run-", packIndex), 2000+random.IntN(30_000))
@@ -92,8 +89,12 @@ func runRecoveryScenario(t *testing.T, scenario recoveryScenario, random *rand.R
 				deletedKeys = append(deletedKeys, key)
 			}
 		}
+		settings := f.refreshView().Settings()
+		coding := client.Coding{
+			DataFragments: settings.DataFragmentCount, ParityFragments: settings.ParityFragmentCount,
+		}
 		if scenario.recodes {
-			coding := client.Coding{DataFragments: 5 + random.Uint32N(2), ParityFragments: 2 + random.Uint32N(2)}
+			coding = client.Coding{DataFragments: 5 + random.Uint32N(2), ParityFragments: 2 + random.Uint32N(2)}
 			if scenario.hasZones {
 				coding.ParityFragments = 3
 			}
@@ -128,7 +129,14 @@ func runRecoveryScenario(t *testing.T, scenario recoveryScenario, random *rand.R
 		for _, server := range servers {
 			server.GetFileSystem().SetCapacity(1 << 30)
 		}
-		f.waitForHealthyStatus()
+		removedServers := map[*simcluster.Node]bool{
+			retired: scenario.retiresServer, destroyed: scenario.destroysServer, drained: scenario.drainsServer,
+		}
+		if scenario.hasZones && !canSpreadCoding(coding, servers, removedServers) {
+			f.waitUntilOnlySpreadingRemains()
+		} else {
+			f.waitForHealthyStatus()
+		}
 		f.WaitUntil(5*time.Minute, func() error {
 			result := f.runClusterCheck()
 			require.Zero(t, result.IndexMismatchCount)
@@ -138,6 +146,37 @@ func runRecoveryScenario(t *testing.T, scenario recoveryScenario, random *rand.R
 			return nil
 		})
 		f.requireContents()
+	})
+}
+
+// canSpreadCoding reports whether a stripe fits on the servers that are not removed, with at most m in each zone.
+func canSpreadCoding(coding client.Coding, servers []*simcluster.Node, isRemoved map[*simcluster.Node]bool) bool {
+	var fragmentCount uint32
+	countsByZone := map[string]uint32{}
+	for _, server := range servers {
+		zone := getZone(server.Config.Name)
+		if !isRemoved[server] && (countsByZone[zone] < coding.ParityFragments) {
+			countsByZone[zone]++
+			fragmentCount++
+		}
+	}
+	return fragmentCount >= coding.DataFragments+coding.ParityFragments
+}
+
+// waitUntilOnlySpreadingRemains is waitForHealthyStatus for a cluster whose zones have too few servers.
+func (f *fixture) waitUntilOnlySpreadingRemains() {
+	f.t.Helper()
+	isSpreading := func(problem string) bool { return strings.HasSuffix(problem, "not yet spread over the zones") }
+	f.WaitUntil(20*time.Minute, func() error {
+		status, err := f.GetStatus()
+		if err != nil {
+			return err
+		}
+		problems := slices.DeleteFunc(status.ListProblems(), isSpreading)
+		if len(problems) > 0 {
+			return fmt.Errorf("the cluster is not healthy: %q", problems)
+		}
+		return nil
 	})
 }
 

@@ -197,6 +197,41 @@ func TestDroppedFilesReturnWithDrainingServers(t *testing.T) {
 	})
 }
 
+// adoptStripeOfOmittedHistory leaves a pack whose stripe has only its first file. The stripe with its last file, whose
+// bytes are lastContent, is on the stopped lateServers. It needs 14 storage servers.
+func (f *fixture) adoptStripeOfOmittedHistory() (lateServers []*simcluster.Node, lastContent []byte) {
+	f.publishPack()
+	backup, contents := f.copyMetadata(), maps.Clone(f.contents)
+	firstKey, lastKey := formatPackedKey(0), formatPackedKey(packedFileCount-1)
+	// A rewrite then avoids the servers of the first stripe, for which an adoption would wait.
+	firstNames := f.listStripeNodes(firstKey)
+	for _, name := range firstNames {
+		f.fillDisks(f.GetNode(name))
+	}
+	f.deletePackedFiles(1, packedFileCount)
+	for slices.Equal(f.listStripeNodes(firstKey), firstNames) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	holder := f.GetNode(f.listStripeNodes(firstKey)[0])
+	holder.PowerOff()
+	f.restoreMetadata(backup)
+	f.waitForConfirmation()
+
+	backup, f.contents = f.copyMetadata(), maps.Clone(contents)
+	f.deletePackedFiles(0, packedFileCount-1)
+	time.Sleep(2 * compactionTime)
+	for _, name := range f.listStripeNodes(lastKey) {
+		lateServers = append(lateServers, f.GetNode(name))
+	}
+	powerOffNodes(slices.Concat(f.listMetadataNodes(), lateServers))
+	f.startNodes(holder)
+	f.restoreMetadata(backup)
+	time.Sleep(time.Minute)
+	f.contents = map[string][]byte{firstKey: contents[firstKey]}
+	f.requireContents()
+	return lateServers, contents[lastKey]
+}
+
 // The first search finds only a stripe of the history that an earlier recovery omitted.
 func TestAdoptionMergesStripeOfServersThatStartLater(t *testing.T) {
 	if testing.Short() {
@@ -207,40 +242,10 @@ func TestAdoptionMergesStripeOfServersThatStartLater(t *testing.T) {
 		options.StorageCount = 14
 	}
 	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
-		f.publishPack()
-		backup, contents := f.copyMetadata(), maps.Clone(f.contents)
-		firstKey, lastKey := formatPackedKey(0), formatPackedKey(packedFileCount-1)
-		// A rewrite then avoids the servers of the first stripe, for which an adoption would wait.
-		firstNames := f.listStripeNodes(firstKey)
-		for _, name := range firstNames {
-			f.fillDisks(f.GetNode(name))
-		}
-		f.deletePackedFiles(1, packedFileCount)
-		for slices.Equal(f.listStripeNodes(firstKey), firstNames) {
-			time.Sleep(100 * time.Millisecond)
-		}
-		holder := f.GetNode(f.listStripeNodes(firstKey)[0])
-		holder.PowerOff()
-		f.restoreMetadata(backup)
-		f.waitForConfirmation()
-
-		backup, f.contents = f.copyMetadata(), maps.Clone(contents)
-		f.deletePackedFiles(0, packedFileCount-1)
-		time.Sleep(2 * compactionTime)
-		var lateServers []*simcluster.Node
-		for _, name := range f.listStripeNodes(lastKey) {
-			lateServers = append(lateServers, f.GetNode(name))
-		}
-		powerOffNodes(slices.Concat(f.listMetadataNodes(), lateServers))
-		f.startNodes(holder)
-		f.restoreMetadata(backup)
-		time.Sleep(time.Minute)
-		f.contents = map[string][]byte{firstKey: contents[firstKey]}
-		f.requireContents()
-
+		lateServers, lastContent := f.adoptStripeOfOmittedHistory()
 		f.startNodes(lateServers...)
 		time.Sleep(time.Minute)
-		f.contents[lastKey] = contents[lastKey]
+		f.contents[formatPackedKey(packedFileCount-1)] = lastContent
 		f.requireContents()
 	})
 }

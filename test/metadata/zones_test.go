@@ -67,7 +67,8 @@ func (f *fixture) countLeaderCopies() (fragmentCount int) {
 func (f *fixture) countClientFragments(key string, putKey func()) int {
 	previousCopyCount := f.countLeaderCopies()
 	putKey()
-	zoneHolders := slices.DeleteFunc(f.listStripeNodes(key), func(name string) bool { return getZone(name) != "zone-1" })
+	isInOtherZone := func(name string) bool { return getZone(name) != "zone-1" }
+	zoneHolders := slices.DeleteFunc(f.listStripeNodes(key), isInOtherZone)
 	return len(zoneHolders) - (f.countLeaderCopies() - previousCopyCount)
 }
 

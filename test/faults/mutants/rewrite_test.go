@@ -92,6 +92,14 @@ func TestEachRuleOfPackRewritesHasAFailingTest(t *testing.T) {
 			substitution{shardPath + "tick.go", "!tick.HoldsHorizon ||", "true ||"},
 			clusterTests, "TestAdoptionOnFullDisksOutlastsWriteIDRetention",
 		},
+		"adoption-has-own-slots": {
+			substitution{repairPath + "adopt_in_place.go", "l.adoptionSlots.Acquire(", "l.rewriteSlots.Acquire("},
+			"./internal/metadata/repair", "TestAdoptionRunsWhileRepairsAndRewritesHoldEverySlot",
+		},
+		"fsck-inspects-pack-once": {
+			substitution{repairPath + "fsck.go", "if !isListed {", "if !isListed || true {"},
+			clusterTests, "TestCheckInspectsAPackOnceToNameUnreadableObjects",
+		},
 		"count-includes-lost-spans": {
 			substitution{repairPath + "count.go", "err = l.countLostSpans(summary)", "_ = l.countLostSpans"},
 			clusterTests, "TestFilesThatAnAdoptionLostCountAsUnreadable",
