@@ -112,7 +112,9 @@ func TestWebhookSendsHostAndOmitsComments(t *testing.T) {
 	content := "\ufeffHost: lims.example.org\r\n#Authorization: Bearer old\n # comment\n"
 	require.NoError(t, os.WriteFile(headerPath, []byte(content), 0o600))
 	requests := make(chan *http.Request, 1)
-	webhook, _ := startWebhook(t, headerPath, func(_ http.ResponseWriter, request *http.Request) { requests <- request })
+	webhook, _ := startWebhook(t, headerPath, func(_ http.ResponseWriter, request *http.Request) {
+		requests <- request
+	})
 	require.NoError(t, webhook.SendEvent(t.Context(), Event{}))
 	request := <-requests
 	require.Equal(t, "lims.example.org", request.Host)
