@@ -89,6 +89,7 @@ type jobState struct {
 	keyID string
 
 	hasSlot                                 bool
+	yieldErr                                error
 	arrivalTime, reportTime, sliceStartTime time.Time
 }
 

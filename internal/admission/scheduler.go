@@ -92,10 +92,11 @@ func (j *jobState) releaseSlotLocked(sliceDuration time.Duration) {
 }
 
 // yieldIfDue lets other goroutines, and then other jobs, run once timeSlice has passed.
+// After an error the job may hold no slot, so every later call returns that error.
 func (j *jobState) yieldIfDue() error {
 	sliceDuration := time.Since(j.sliceStartTime)
-	if sliceDuration < timeSlice {
-		return nil
+	if (j.yieldErr != nil) || (sliceDuration < timeSlice) {
+		return j.yieldErr
 	}
 	// The next job would otherwise inherit this processor, ahead of the goroutines of commits and single lookups.
 	runtime.Gosched()
@@ -106,5 +107,6 @@ func (j *jobState) yieldIfDue() error {
 	s.assignSlotsLocked()
 	s.mutex.Unlock()
 	j.reportProgressIfDue()
-	return j.acquireSlot(queued)
+	j.yieldErr = j.acquireSlot(queued)
+	return j.yieldErr
 }

@@ -302,3 +302,22 @@ func TestAbandonedJobsLeaveWithoutRunning(t *testing.T) {
 		})
 	}
 }
+
+// A watch's scan ignores the error of a shard that has moved, and calls yield again for the next shard.
+func TestYieldAfterItsErrorReleasesNoSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		class := addTestClass(NewScheduler(1), 1, 10, 10)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancelled := startJob(ctx, class, newTestJob("cancelled"), func(yield func() error) error {
+			time.Sleep(timeSlice)
+			assert.ErrorIs(t, yield(), context.Canceled)
+			return yield()
+		})
+		other := startJob(t.Context(), class, newTestJob("other"), newWork(1, time.Minute))
+		time.Sleep(time.Second)
+		cancel()
+		require.ErrorIs(t, <-cancelled, context.Canceled)
+		require.NoError(t, <-other)
+		requireIdleClass(t, class)
+	})
+}
