@@ -16,8 +16,8 @@ import (
 )
 
 func TestKnownIssueWatchOfRunsScansFilesUntilManifestsAreIndexed(t *testing.T) {
-	// A tick indexes 4,096 keys.
-	const fileCount = 12 * 4096
+	// A tick indexes 4,096 keys, and upgradeMetadataServers returns about 10 s after the first one.
+	const fileCount = 16 * 4096
 	configure := func(options *simcluster.Options) {
 		options.Settings.ShardCount = 1
 		useRevision4(options)
