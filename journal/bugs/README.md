@@ -508,6 +508,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Idle connections took all descriptors of a gateway](idle-connections-exhaust-descriptors.md)
 - [The first backlog of an overload waited for half a minute](overload-backlog-waits.md)
 - [Run commands failed in the listing queue](run-commands-fail-in-listing-queue.md)
+- [A cancelled watch added a slot to the scan queues](cancelled-watch-adds-scan-slot.md)
 - [A TLS key update failed an upload that had lasted 10 s](tls-key-update-fails-upload.md)
 - [Unread downloads made a gateway hold twice its transfer budget](unread-downloads-fill-gateway.md)
 - [The open `Wait` calls of a client made its puts fail](waits-block-puts.md)
