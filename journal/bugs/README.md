@@ -555,6 +555,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A failback discarded metadata of the second site](mirror-failback-discards-metadata.md)
 - [An undeleted version kept its stamp](mirror-undelete-keeps-stamp.md)
 - [A removed nested run appeared without its files](mirror-removed-nested-run-appears.md)
+- [A failback wrote a nested manifest without its file](mirror-nested-manifest-lacks-file.md)
+- [A rewritten copy kept its stamp in a cluster](mirror-rewritten-copy-keeps-stamp.md)
 - [A failback kept versions that a recovery had left unreadable](mirror-failback-keeps-unreadable-version.md)
 - [A create grant hid changed tags and metadata](mirror-create-grant-hides-changes.md)
 - [A changed copy in an S3 store counted as mirrored](mirror-accepts-changed-s3-copy.md)
