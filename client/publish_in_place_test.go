@@ -210,6 +210,24 @@ func TestPublishInPlaceReportsADeleteJustBeforeItsCommit(t *testing.T) {
 	})
 }
 
+func TestPublishInPlaceComparesAFileThatIsReplacedJustBeforeItsCommit(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		for prefix, expectedErr := range map[string]error{"same": nil, "different": client.ErrVersionChanged} {
+			content := f.uploadSmallRun(prefix)["log"].Data
+			if expectedErr != nil {
+				content = []byte("other content")
+			}
+			replaceFile := func() {
+				assert.NoError(t, f.deleteKey(prefix+"/log"))
+				f.putData(prefix+"/log", content)
+			}
+			publisher := f.newInterceptedClient(protocol.Method_PROPOSE, "format_version", replaceFile)
+			_, err := publisher.PublishInPlace(f.ctx, bucket, prefix, client.PublishInPlaceOptions{})
+			require.ErrorIs(t, err, expectedErr, prefix)
+		}
+	})
+}
+
 func TestPublishInPlaceListsTheKeysThatAreNoPaths(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		files := f.uploadSmallRun("run")

@@ -32,7 +32,7 @@ The manifest takes its modes and directory times from the confirming scan, and p
 |---|---|
 | Repeat each listing until its directory is unchanged around it | It misses a file that moves between two directories, never ends beside a busy excluded file, and waits 2 s for each directory where timestamps are coarse |
 | One `getdents` with a buffer for the whole directory | Btrfs fixes the last index at the open, a signal ends the call early, and a share has no such lock |
-| A watch on every directory | A user has as few as 8,192, which other programs need |
+| A watch on every directory, in every command | A user has as few as 8,192, which other programs need. It is the [fallback](bugs/excluded-entries-fail-publish.md) |
 | One cache lifetime for all FUSE file systems | rclone's default is 5 minutes, and bindfs has 1 s |
 
 ## Cost
@@ -44,3 +44,6 @@ On a share, an excluded entry that changes more often than one listing plus that
 
 `TestManifestEqualsTheDirectoryAtOneInstant` mounts a model through FUSE. It omits and repeats the names that change during a listing, has timestamps of up to 2 s with a skewed clock, caches, and unstable inode numbers,
 and records each state that it has had. Every accepted manifest must be one of those, and an unchanged directory must be accepted. Two mutants, without the directory's state and without the wait for caches, fail it.
+
+**Review.** A model that had not written the change found the rule correct under its assumptions. Beside renames, writes with restored times and stores through mappings, on ext4, Btrfs, tmpfs, overlayfs and bindfs, all 478 runs that were published held a state of their directory.
+It found that [excluded entries](bugs/excluded-entries-fail-publish.md) could fail the command, and that no test covered the watch. It ran no NFS or SMB.

@@ -15,3 +15,5 @@ The fault workload had accepted success in that race. It now also accepts this e
 **Cost.** No further request. The command is refused for `stage_timeout` instead of 15 s.
 
 **Test.** `TestPublishInPlaceRefusesTheFilesOfAnInterruptedPublisher`, `TestPublishInPlaceReportsADeleteJustBeforeItsCommit`.
+
+**Review.** A model that had not written the change found the refusal correct, and added a test that revision 4 is unchanged. The workload still allows an incomplete run only beside a delete by name. The report missed a [replaced file](in-place-accepts-replaced-file.md).

@@ -8,3 +8,5 @@ and a large one could be staged by two goroutines with one map.
 **Fix.** The walk removes repeated paths, and `putManifest` applies the decoder's checks before it stages anything.
 
 **Test.** `TestManifestEqualsTheDirectoryAtOneInstant`, `TestInvalidManifestIsNotStored`.
+
+**Review.** A model that had not written the change saw `TestInvalidManifestIsNotStored` fail without the fix.

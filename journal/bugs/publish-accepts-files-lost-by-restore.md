@@ -11,3 +11,5 @@ Found by a tester (a model). A backup was restored while a repeated `publish` up
 **Cost.** One more refresh of the map for a repeated `publish`.
 
 **Test.** `TestPublishRewritesFilesThatARecoveryRestoresDuringTheCall`.
+
+**Review.** A model that had not written the change read the argument against the code, and found no gap.

@@ -7,3 +7,5 @@ Found by a tester (a model). `--dry-run` exited with 0, and a staged publish upl
 **Fix.** It lists such a file with the other unsuitable entries, and `--until` stages none.
 
 **Test.** `TestPublishRefusesAnEmptyDirectoryNameAndAnOversizedFile`.
+
+**Review.** A model that had not written the change saw the test fail without the fix.

@@ -7,3 +7,5 @@ Found by a tester (a model). `publish "$DIR"` with an unset variable printed a s
 **Fix.** The name is checked with the other arguments.
 
 **Test.** `TestPublishRefusesAnEmptyDirectoryNameAndAnOversizedFile`.
+
+**Review.** A model that had not written the change saw the test fail without the fix.

@@ -15,3 +15,5 @@ Writing back every file: on a busy disk, 30,000 new files of 4 KB took about ten
 **Cost.** A file that was written in about the last 30 s is read up to four times from the page cache, and the directory is scanned once more. Before Linux 6.5, and on ZFS, F2FS and FUSE, that is the last minute.
 
 **Test.** `TestObservationsFailNoOpenOfAWriter`, `TestOldFileWithADirtyMappingRevealsTheNextStore`, and the earlier tests of mappings.
+
+**Review.** A model that had not written the change found the argument correct. The tests of mappings, which now wait for a clock tick, failed for each of four mutants that trust a dirty file.

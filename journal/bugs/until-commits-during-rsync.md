@@ -11,3 +11,5 @@ Found by a tester (a model). `rsync -a` sends `CopyComplete.txt` first. The run 
 **Cost.** That delay, in those cases only. A program that keeps writing after the marker, or then keeps its file open, delays the commit until it stops; the command warns.
 
 **Test.** `TestPublishUntilWaitsForACopyThatWritesTheMarkerFirst`.
+
+**Review.** A model that had not written the change found that the command could [wait for itself](until-waits-for-its-own-output.md).

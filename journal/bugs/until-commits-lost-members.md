@@ -16,3 +16,5 @@ and for the members if the map has an unreadable disk. After a loss, it stages t
 An outage beyond the coding's tolerance at that moment has the affected files uploaded again.
 
 **Test.** `TestPublishUntilUploadsLostMembersAgain`, `TestPublishUntilShowsNoFileBeforeItHasReplacedAbortedMembers`.
+
+**Review.** A model that had not written the change read the argument against the code, and found it correct, also for a client of v0.5.0. The completion of a multipart upload has no such check, which is a [known issue](../../docs/known-issues.md).

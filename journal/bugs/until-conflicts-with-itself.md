@@ -10,3 +10,5 @@ Only a lost member whose file has changed leads to a new scan.
 **Limit.** A publisher that is killed in that window leaves no record of the verified state.
 
 **Test.** `TestPublishUntilCommitsTheVerifiedStateAfterAnOutage`.
+
+**Review.** A model that had not written the change saw the test fail without the fix.

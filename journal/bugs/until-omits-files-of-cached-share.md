@@ -11,3 +11,5 @@ Found by a tester (a model). On sshfs, a run had 24 of its 37 files.
 **Cost.** Each `publish` and `verify DIR` on such a share waits: 22 s on sshfs, and 5 minutes on rclone, with their defaults.
 
 **Test.** `TestManifestEqualsTheDirectoryAtOneInstant`, `TestCacheLifetimeFollowsTheMountAndItsDaemon`.
+
+**Review.** A model that had not written the change found that [bindfs was not recognized](bindfs-gets-default-cache-lifetime.md). On sshfs, a publish succeeded after a wait that exceeded `stage_timeout`.

@@ -1,6 +1,7 @@
 package localfile
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -63,21 +64,61 @@ var (
 )
 
 func findCacheLifetime(device uint64) time.Duration {
-	return readCacheLifetime(os.DirFS("/proc"), fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device)))
+	return readCacheLifetime(os.DirFS("/proc"), formatDevice(device), findSourceLifetime)
+}
+
+func formatDevice(device uint64) string {
+	return fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+}
+
+// findSourceLifetime returns the lifetime of the caches at the directory that a bindfs mount shows.
+func findSourceLifetime(directory string) time.Duration {
+	var fileSystem unix.Statfs_t
+	var status unix.Stat_t
+	err := errors.Join(unix.Statfs(directory, &fileSystem), unix.Stat(directory, &status))
+	switch {
+	case err != nil:
+		return defaultCacheLifetime
+	case describeFileSystem(uint32(fileSystem.Type)).isCoherent:
+		return 0
+	}
+	// A mount may cover its own source, so this does not recurse.
+	getDefaultLifetime := func(string) time.Duration { return defaultCacheLifetime }
+	return readCacheLifetime(os.DirFS("/proc"), formatDevice(status.Dev), getDefaultLifetime)
 }
 
 // readCacheLifetime takes the files of /proc, and a device number in the format of mountinfo.
-func readCacheLifetime(processes fs.FS, device string) time.Duration {
+func readCacheLifetime(processes fs.FS, device string, findSourceLifetime func(string) time.Duration) time.Duration {
 	mounts, _ := fs.ReadFile(processes, "self/mountinfo") // The table is empty after an error.
 	for line := range strings.Lines(string(mounts)) {
 		mountText, superblockText, _ := strings.Cut(strings.TrimSpace(line), " - ")
 		mount, superblock := strings.Split(mountText, " "), strings.Split(superblockText, " ")
-		if (len(mount) >= 5) && (len(superblock) >= 3) && (mount[2] == device) {
-			mountPoint := strings.ReplaceAll(mount[4], `\040`, " ")
-			return computeCacheLifetime(processes, superblock[0], mountPoint, strings.Split(superblock[2], ","))
+		if (len(mount) < 5) || (len(superblock) < 3) || (mount[2] != device) {
+			continue
 		}
+		mountPoint, source := strings.ReplaceAll(mount[4], `\040`, " "), strings.ReplaceAll(superblock[1], `\040`, " ")
+		if isBindfsMount(processes, superblock[0], mountPoint, source) {
+			return computeCacheLifetime(processes, "fuse.bindfs", mountPoint, nil) + findSourceLifetime(source)
+		}
+		return computeCacheLifetime(processes, superblock[0], mountPoint, strings.Split(superblock[2], ","))
 	}
 	return defaultCacheLifetime
+}
+
+// isBindfsMount also needs the daemon, since bindfs names its source directory in place of a subtype.
+func isBindfsMount(processes fs.FS, fileSystemType, mountPoint, source string) bool {
+	if (fileSystemType != "fuse") || !path.IsAbs(source) {
+		return false
+	}
+	commandLines := listDaemonArguments(processes, "bindfs", path.Base(mountPoint))
+	return slices.ContainsFunc(commandLines, func(arguments []string) bool {
+		return hasPathArgument(arguments, path.Base(source))
+	})
+}
+
+// hasPathArgument reports whether name is the last element of one of arguments.
+func hasPathArgument(arguments []string, name string) bool {
+	return slices.ContainsFunc(arguments, func(argument string) bool { return path.Base(argument) == name })
 }
 
 func computeCacheLifetime(processes fs.FS, fileSystemType, mountPoint string, options []string) time.Duration {
@@ -122,7 +163,7 @@ func listDaemonArguments(processes fs.FS, program, mountPointName string) (comma
 		}
 		commandLine, _ := fs.ReadFile(processes, processID+"/cmdline")
 		arguments := strings.FieldsFunc(string(commandLine), func(c rune) bool { return (c == 0) || (c == ',') })
-		if slices.ContainsFunc(arguments, func(argument string) bool { return path.Base(argument) == mountPointName }) {
+		if hasPathArgument(arguments, mountPointName) {
 			commandLines = append(commandLines, arguments)
 		}
 	}

@@ -21,6 +21,11 @@ func TestCacheLifetimeFollowsTheMountAndItsDaemon(t *testing.T) {
 		{"fuseblk /dev/sdb1 rw", "", 0},
 		{"9p share rw", "", defaultCacheLifetime},
 		{"fuse.unknown share rw", "", defaultCacheLifetime},
+		{"fuse /data/local rw", "bindfs /data/local /mnt/share", time.Second},
+		{"fuse /data/local rw", "bindfs -o attr_timeout=90 /data/local /mnt/share", 90 * time.Second},
+		{"fuse /data/remote rw", "bindfs /data/remote /mnt/share", 23 * time.Second},
+		{"fuse /data/local rw", "bindfs /mnt/share /mnt/other", defaultCacheLifetime},
+		{"fuse /data/local rw", "", defaultCacheLifetime},
 		{"fuse.sshfs host: rw", "", 22 * time.Second},
 		{"fuse.sshfs host: rw", "sshfs host: share -oreconnect,dcache_dir_timeout=90 -o attr_timeout=2.5", 92500e6},
 		{"fuse.rclone remote: rw", "", 301 * time.Second},
@@ -35,6 +40,9 @@ func TestCacheLifetimeFollowsTheMountAndItsDaemon(t *testing.T) {
 			"7/comm":         {Data: []byte(program + "\n")},
 			"7/cmdline":      {Data: []byte(strings.ReplaceAll(test.commandLine, " ", "\x00"))},
 		}
-		assert.Equal(t, test.expected, readCacheLifetime(processes, "0:50"), test)
+		getSourceLifetime := func(directory string) time.Duration {
+			return map[string]time.Duration{"/data/remote": 22 * time.Second}[directory]
+		}
+		assert.Equal(t, test.expected, readCacheLifetime(processes, "0:50", getSourceLifetime), test)
 	}
 }

@@ -3,7 +3,10 @@ package localfile
 import (
 	"encoding/binary"
 	"errors"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +25,17 @@ type DirectoryWatch struct {
 	// labels maps inotify's watch descriptors to the arguments of AddDirectory. It is nil until descriptor is open.
 	labels map[int][]string
 	buffer []byte
+}
+
+// ReadWatchBudget returns half of a user's limit of watches, since other programs share that limit.
+func ReadWatchBudget() int {
+	const minWatchLimit = 8192
+	content, _ := os.ReadFile("/proc/sys/fs/inotify/max_user_watches") // The content is empty after an error.
+	watchLimit, err := strconv.Atoi(strings.TrimSpace(string(content)))
+	if err != nil {
+		watchLimit = minWatchLimit
+	}
+	return watchLimit / 2
 }
 
 // AddDirectory requires a path that ends with a separator. It watches nothing if another host can change

@@ -5,6 +5,9 @@ package localfile
 // DirectoryWatch watches directories only on Linux.
 type DirectoryWatch struct{}
 
+// ReadWatchBudget returns 0.
+func ReadWatchBudget() int { return 0 }
+
 // AddDirectory has no effect.
 func (*DirectoryWatch) AddDirectory(_, _ string) (isWatched bool) { return false }
 

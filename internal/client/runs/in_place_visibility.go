@@ -22,7 +22,7 @@ func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile,
 	if p.client.objects.GetRouter().View().Settings().Revision < protocol.Revision5 {
 		return nil
 	}
-	var changedKeys []string
+	var changedFiles []ManifestFile
 	err := forEachWindow(files, func(window []ManifestFile) error {
 		members := make([]*protocol.RenewMember, len(window))
 		for index, key := range p.listKeys(window) {
@@ -33,7 +33,7 @@ func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile,
 		isRenewed, err := p.client.objects.RenewBatch(ctx, p.bucket, members, false)
 		for index := 0; (err == nil) && (index < len(members)); index++ {
 			if p.isInPlace && !isRenewed[index] {
-				changedKeys = append(changedKeys, members[index].Key)
+				changedFiles = append(changedFiles, window[index])
 			}
 		}
 		return err
@@ -41,19 +41,25 @@ func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile,
 	if err != nil {
 		return fmt.Errorf("the run is committed, but its files do not record that; repeat the command: %w", err)
 	}
-	return p.checkNoDeletedFile(ctx, changedKeys, manifestVersion)
+	return p.checkNoDeletedFile(ctx, changedFiles, manifestVersion)
 }
 
-// checkNoDeletedFile fails if the run is still published, and one of keys is absent. No shard can refuse the commit
-// for the delete of a key in another shard, but the caller must not take the run for complete.
-func (p *publication) checkNoDeletedFile(ctx context.Context, keys []string, manifestVersion uint64) error {
-	for _, key := range keys {
-		_, err := p.client.objects.Stat(ctx, p.bucket, key)
+// checkNoDeletedFile fails if the run is still published, and one of files is absent or has other content. No shard
+// can refuse the commit for the delete of a key in another shard, but the caller must not take the run for complete.
+func (p *publication) checkNoDeletedFile(ctx context.Context, files []ManifestFile, manifestVersion uint64) error {
+	var contents contentCache
+	for _, file := range files {
+		key := joinKey(p.prefix, file.Path)
+		match := FileDiffers
+		info, err := p.client.objects.Stat(ctx, p.bucket, key)
 		if err == nil {
+			match, err = contents.readAndMatchFile(ctx, p.client, info, file)
+		}
+		if match == FileMatches {
 			continue
 		}
 		var manifest objectio.ObjectInfo
-		if errors.Is(err, objectio.ErrNotFound) {
+		if (err == nil) || errors.Is(err, objectio.ErrNotFound) {
 			manifest, err = p.client.objects.Stat(ctx, p.bucket, joinKey(p.prefix, ManifestName))
 		}
 		switch {
@@ -63,7 +69,7 @@ func (p *publication) checkNoDeletedFile(ctx context.Context, keys []string, man
 		case err != nil:
 			return fmt.Errorf("the run is committed, but may lack %q; repeat the command: %w", key, err)
 		}
-		return fmt.Errorf("%w: the run is committed, but %q was deleted meanwhile; "+
+		return fmt.Errorf("%w: the run is committed, but %q was deleted or replaced meanwhile; "+
 			"upload it again, and repeat the command", objectio.ErrVersionChanged, key)
 	}
 	return nil

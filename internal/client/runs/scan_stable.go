@@ -88,7 +88,7 @@ func (s *directoryScan) settleStates(ctx context.Context) error {
 // attributes of s.states and s.directories, at one instant of the call. It requires that each file was found to have
 // the content of its entry by a read after settleStates, and passes to compareFiles those that need another read.
 func (s *directoryScan) scanUntilStable(ctx context.Context, compareFiles fileComparer) ([]RunProblem, error) {
-	check := &stabilityCheck{scan: s, hiddenChanges: map[string]stateChange{}, volatilePaths: map[string]bool{}}
+	check := newStabilityCheck(s)
 	var unstablePath string
 	for range maxScanCount {
 		wasStable := check.isStable
@@ -136,12 +136,18 @@ type stabilityCheck struct {
 	hiddenChanges map[string]stateChange
 	// volatilePaths holds the directories whose state has changed in any scan.
 	volatilePaths map[string]bool
+	// watchesAll is set once a directory outside a snapshot has changed, since each scan may find yet another one.
+	watchesAll bool
+}
+
+func newStabilityCheck(scan *directoryScan) *stabilityCheck {
+	return &stabilityCheck{scan: scan, hiddenChanges: map[string]stateChange{}, volatilePaths: map[string]bool{}}
 }
 
 // scanAgain repeats the scan, and compares it with the previous one.
 func (c *stabilityCheck) scanAgain(ctx context.Context) ([]RunProblem, error) {
 	s := c.scan
-	digests, err := s.snapshotDirectories(ctx, slices.Collect(maps.Keys(c.volatilePaths)))
+	digests, err := s.snapshotDirectories(ctx, slices.Collect(maps.Keys(c.volatilePaths)), c.watchesAll)
 	if (err == nil) && !c.isStable {
 		// A cached state must not predate the instant, or a read.
 		err = s.waitForCaches(ctx)
@@ -172,6 +178,7 @@ func (c *stabilityCheck) scanAgain(ctx context.Context) ([]RunProblem, error) {
 		if !hasSameEntries || (record.state.Mode != earlier.Mode) {
 			c.recordChange(localPath)
 			c.volatilePaths[localPath] = true
+			c.watchesAll = c.watchesAll || ((digests != nil) && !isInSnapshot)
 		}
 	}
 	maps.DeleteFunc(c.volatilePaths, func(localPath string, _ bool) bool {
@@ -201,7 +208,10 @@ func (s *directoryScan) waitForCaches(ctx context.Context) error {
 
 // snapshotDirectories returns the digests that the listings of all directories at localPaths had at one instant.
 // It returns nil if they did not stay unchanged for long enough, or could not be read.
-func (s *directoryScan) snapshotDirectories(ctx context.Context, localPaths []string) (map[string]uint64, error) {
+// With watchesAll, it includes each other directory of s for which a watch is available.
+func (s *directoryScan) snapshotDirectories(
+	ctx context.Context, localPaths []string, watchesAll bool,
+) (map[string]uint64, error) {
 	if len(localPaths) == 0 {
 		return nil, nil
 	}
@@ -211,6 +221,9 @@ func (s *directoryScan) snapshotDirectories(ctx context.Context, localPaths []st
 	unwatchedPaths := slices.DeleteFunc(slices.Clone(localPaths), func(localPath string) bool {
 		return watch.AddDirectory(s.getDirectoryPath(localPath), localPath)
 	})
+	if watchesAll {
+		localPaths = s.watchOtherDirectories(&watch, localPaths)
+	}
 	deadline := time.Now().Add(snapshotTimeout)
 	for tryCount := 0; (tryCount < maxSnapshotCount) && time.Now().Before(deadline); tryCount++ {
 		digests, err := s.listUnchangedDirectories(ctx, localPaths, unwatchedPaths)
@@ -227,6 +240,21 @@ func (s *directoryScan) snapshotDirectories(ctx context.Context, localPaths []st
 		}
 	}
 	return nil, nil
+}
+
+// watchOtherDirectories returns localPaths and the directories that it has added to watch.
+func (s *directoryScan) watchOtherDirectories(watch *localfile.DirectoryWatch, localPaths []string) []string {
+	otherDirectories := maps.Clone(s.directories)
+	for _, localPath := range localPaths {
+		delete(otherDirectories, localPath)
+	}
+	maxWatchCount := localfile.ReadWatchBudget()
+	for localPath := range otherDirectories {
+		if (len(localPaths) < maxWatchCount) && watch.AddDirectory(s.getDirectoryPath(localPath), localPath) {
+			localPaths = append(localPaths, localPath)
+		}
+	}
+	return localPaths
 }
 
 // listUnchangedDirectories returns the digest of each of localPaths. It fails unless those of checkedPaths have had

@@ -271,6 +271,56 @@ func TestExcludedEntriesOfALocalDirectoryMayChangeContinuously(t *testing.T) {
 	require.Len(t, manifest.Files, 1)
 }
 
+func TestExcludedEntriesMayChangeInAnotherDirectoryBeforeEachScan(t *testing.T) {
+	directory := t.TempDir()
+	for index := range maxScanCount {
+		require.NoError(t, os.Mkdir(path.Join(directory, strconv.Itoa(index)), 0o700))
+	}
+	exclude, err := parseGlobs([]string{"*.tmp"})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(directory+"/reads", nil, 0o600))
+	scan, err := localRun{directory: directory, exclude: exclude}.scanDirectory(t.Context())
+	require.NoError(t, err)
+	check := newStabilityCheck(scan)
+	for index := 0; (index < maxScanCount) && !check.isStable; index++ {
+		require.NoError(t, scan.settleStates(t.Context()))
+		require.NoError(t, os.WriteFile(path.Join(directory, strconv.Itoa(index), "scratch.tmp"), nil, 0o600))
+		differences, err := check.scanAgain(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, differences)
+	}
+	require.True(t, check.isStable)
+}
+
+// hookedContext calls onCheck in Err, which each listing calls.
+type hookedContext struct {
+	context.Context
+	onCheck func()
+}
+
+func (c hookedContext) Err() error {
+	c.onCheck()
+	return nil
+}
+
+func TestSnapshotToleratesOnlyChangesOfExcludedEntries(t *testing.T) {
+	exclude, err := parseGlobs([]string{"*.tmp"})
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(directory+"/lane", 0o700))
+	scan, err := localRun{directory: directory, exclude: exclude}.scanDirectory(t.Context())
+	require.NoError(t, err)
+	for localPath, expectedDigestCount := range map[string]int{"a.tmp": 2, "lane/a.tmp": 2, "a": 0, "lane/a": 0} {
+		ctx := hookedContext{Context: t.Context(), onCheck: func() {
+			require.NoError(t, os.WriteFile(path.Join(directory, localPath), nil, 0o600))
+			require.NoError(t, os.Remove(path.Join(directory, localPath)))
+		}}
+		digests, err := scan.snapshotDirectories(ctx, []string{""}, true)
+		require.NoError(t, err)
+		require.Len(t, digests, expectedDigestCount, localPath)
+	}
+}
+
 func TestInvalidManifestIsNotStored(t *testing.T) {
 	file, link := ManifestFile{Path: "a", Version: 1}, ManifestLink{Path: "a", Target: "b"}
 	for name, manifest := range map[string]Manifest{
