@@ -134,6 +134,10 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [The publisher's file leases failed or blocked the instrument's opens](publisher-lease-blocks-instrument.md)
 - [`publish --until` published the instrument's next run](until-publishes-next-run.md)
 - [`publish --until` committed while rsync was still copying the run](until-commits-during-rsync.md)
+- [`publish --until` waited for its own output file](until-waits-for-its-own-output.md)
+- [Excluded entries in many directories failed `publish`](excluded-entries-fail-publish.md)
+- [`publish` waited 30 s on bindfs, whatever its options](bindfs-gets-default-cache-lifetime.md)
+- [`publish --in-place` succeeded for a file that was replaced just before its commit](in-place-accepts-replaced-file.md)
 - [`publish --until` committed staged files that had been lost](until-commits-lost-members.md)
 - [After an outage during its commit, `publish --until` refused its own files](until-conflicts-with-itself.md)
 - [`publish` accepted files that a restore had made unreadable during the call](publish-accepts-files-lost-by-restore.md)
