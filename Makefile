@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: test-packages test-tools build-race install-clients tools test-known test-devices test-upgrade test-model test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: test-packages test-tools build-race install-clients tools test-known test-devices test-upgrade test-model test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint lint-mainjob generate
 
 # On Linux, a program without cgo needs this flag to detect a closed standard stream. See internal/base/entrypoint.
 ENTRY_FLAG := -E=github.com/curlew-genomics/cpstore/internal/base/entrypoint.enterProgram
@@ -70,8 +70,14 @@ test-model:
 install-clients:
 	test/clients/install.sh .tools
 
+# Checks the load driver of the main job, with the linters that install-clients provides.
+lint-mainjob: install-clients
+	.tools/boto3/bin/ruff check --no-cache tools/mainjob
+	.tools/boto3/bin/ruff format --check --no-cache tools/mainjob
+	.tools/boto3/bin/mypy --strict --cache-dir .tools/mypy-cache tools/mainjob
+
 # Runs those clients against a local cluster.
-test-clients: install-clients
+test-clients: install-clients lint-mainjob
 	.tools/boto3/bin/ruff check --no-cache test/clients
 	.tools/boto3/bin/ruff format --check --no-cache test/clients
 	.tools/boto3/bin/mypy --strict --ignore-missing-imports --cache-dir .tools/mypy-cache test/clients

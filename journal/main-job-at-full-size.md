@@ -5,6 +5,8 @@ A tester (a model) measured v0.5.0, commit 838234b5. **Each figure is one run.**
 
 ## Method
 
+The load driver is [`tools/mainjob`](../docs/internals/benchmarking-a-fleet.md#the-main-job). It was one script then, and has since been split into modules with the same loads and output.
+
 | Role | Machines | Processes |
 |---|---|---|
 | storage | 48 × 2 cores | 240 servers; the five of a machine share its `machine` label |
