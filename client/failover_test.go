@@ -48,6 +48,13 @@ func TestReadRetriesUntilTimeoutWhileStorageIsPaused(t *testing.T) {
 	})
 }
 
+// killStorageNodes also ends the witness quorum, so lookups fail once the metadata servers' leases have expired.
+func (f *fixture) killStorageNodes() {
+	for _, node := range f.listStorageNodes() {
+		node.Kill()
+	}
+}
+
 func TestVerifyReportsOutageInsteadOfDifferences(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		// The manifest is small enough to be stored in its shard.
@@ -58,6 +65,11 @@ func TestVerifyReportsOutageInsteadOfDifferences(t *testing.T) {
 		_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
 		require.NotErrorIs(t, err, client.ErrVerificationFailed)
 		require.ErrorIs(t, err, client.ErrUnreadable)
+
+		f.killStorageNodes()
+		_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
+		require.NotErrorIs(t, err, client.ErrVerificationFailed)
+		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }
 
@@ -75,6 +87,13 @@ func TestUndeletePrefixReportsOutageInsteadOfMissingVersion(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrUnreadable)
 		}
 		f.requireAbsent("run/manifest.json")
+
+		f.killStorageNodes()
+		for _, isDryRun := range []bool{true, false} {
+			_, err := f.store.UndeletePrefix(f.ctx, bucket, "run", client.UndeletePrefixOptions{IsDryRun: isDryRun})
+			require.NotErrorIs(t, err, client.ErrNotFound)
+			require.ErrorIs(t, err, client.ErrUnavailable)
+		}
 	})
 }
 
