@@ -3,8 +3,11 @@
 **Problem.** Five open bugs had no test, and nothing compared the list with `make test-known`. Several wrong answers had a fix that had been rejected for its cost, or because it was partial.
 
 **The list.** Each entry of [the page](../docs/known-issues.md) names its tests. `TestEntriesEqualExpectedFailureTests` compares those names with the source, the list of scenarios and the Makefile, in both directions.
-It cannot tell whether a test shows what its entry says. These variants are argued, and have no test of their own: the two that need MinIO's lax conditions, a directory marker's put, a mirror's delay after an unrecorded removal,
+It cannot tell whether a test shows what its entry says. These variants are argued, and have no test of their own: the two that need MinIO's lax conditions, a directory marker's put,
 witnesses that resume from memory snapshots, a lost write during a pause of all clocks, and two of the three causes of a gap in the term starts.
+
+**Markers.** A scenario that does not show its bug fails CI, so `scenarios.txt` has two markers that allow a pass. An `intermittent` one depends on a race or on the CPU's speed.
+A `manual` one also runs only with `-manual`: it takes over about 150 s, saturates cores, builds or needs another program, or needs over 2 GB or another kernel. Nothing notices if such a scenario stops working.
 
 | Wrong answer | Result |
 |---|---|

@@ -8,6 +8,7 @@
 package known
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +29,8 @@ const (
 	// basePort is free in each scenario's own network namespace.
 	basePort = "13000"
 )
+
+var runsManualScenarios = flag.Bool("manual", false, "also run the scenarios that scenarios.txt marks as manual")
 
 // failedCheckLine tells a failed check from an exception outside the scenario, for which Python also exits with 1.
 var failedCheckLine = regexp.MustCompile(`(?m)^FAIL .*$`)
@@ -52,10 +55,14 @@ func TestKnownIssues(t *testing.T) {
 		if strings.HasPrefix(line, "#") {
 			continue
 		}
-		name, isIntermittent := strings.CutSuffix(strings.TrimSpace(line), " intermittent")
+		name, marker, _ := strings.Cut(strings.TrimSpace(line), " ")
 		t.Run(name, func(t *testing.T) {
+			require.Contains(t, []string{"", "intermittent", "manual"}, marker, "the marker in scenarios.txt")
+			if (marker == "manual") && !*runsManualScenarios {
+				t.Skip("this scenario runs only with -manual")
+			}
 			t.Parallel()
-			requireExpectedFailure(t, name, isIntermittent, environment)
+			requireExpectedFailure(t, name, marker != "", environment)
 		})
 	}
 }
@@ -74,7 +81,7 @@ func requireExpectedFailure(t *testing.T, name string, isIntermittent bool, envi
 			return
 		}
 		if (exitCode == 0) && isIntermittent {
-			t.Skip("the scenario ran, and its race did not occur")
+			t.Skip("the scenario ran, and its race or precondition did not occur")
 		}
 		t.Logf("exit code %d:\n%s", exitCode, output)
 	}
