@@ -75,6 +75,9 @@ The load average moved between 80 and 370 meanwhile, so this does not show wheth
 - **Raft.** A proposal that does not expire gets its true result, and a read still completes only once its index is applied. No vote, quorum or log rule reads the new fields.
 - **Mixed releases.** A server of v0.5.0 ignores the flag for reports and `CANCEL_CALL`, and caps a page at 1,000 entries. Clients use deadlines, and a member list for each shard, until revision 5.
 
+**Review.** A model that had not written the change checked the points on reads, pages and mixed releases against the code, and found no gap in them. It found that [a cancelled watch added a slot](cancelled-watch-adds-scan-slot.md).
+On real processes, 260 clients published, listed, verified and removed a run each without an error, across 19 restarts of a metadata server. With a majority paused or killed, each command ended within 10 s, at a timeout of 8 s.
+
 ## Cost
 
 - A waiting request costs one frame a second: with 3,000 clients and 16 commits of each at a server, up to 48,000. A request that ends within a second costs one timer.

@@ -41,6 +41,9 @@ The invariant of a position is [unchanged](../../docs/internals/watch.md#why-it-
   A manifest that changes after that entry updates its own row, and one that does not is copied when the ticks reach its key. So the index is complete when they end, and only then is it read.
 - **Clients of v0.5.0.** Their cursors hold the same indexes. The manifest index omits only keys that cannot match the suffix, so a stored `scan_key` means the same in it.
 
+**Review.** A model that had not written the change checked this argument against the code, and found no gap. In two runs on real processes, with an upgrade from v0.5.0, 71 undeletes, 49 restarts of all metadata servers, 41 kills and 105 pauses, 12 watchers and triggers of both releases lost nothing, and no replica logged a divergence.
+In each run, one trigger that it stopped with SIGTERM repeated one delivery, as v0.5.0 alone does. It tested a restore in simulated time, and listed two limits as [known issues](../../docs/known-issues.md).
+
 ## Cost
 
 | For | Cost |

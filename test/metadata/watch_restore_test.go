@@ -11,6 +11,9 @@ import (
 )
 
 func TestWatchOfRunsReadsOnlyManifestsAfterRestore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("two restores take 30 s under the race detector")
+	}
 	// A request that a leadership move cancels reads its manifest again. Each shard has about 100 files.
 	const maxRowCount = 20
 	for name, configure := range map[string]func(*simcluster.Options){"latest": nil, "upgraded": useRevision4} {
