@@ -218,6 +218,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 - [A bucket got the ID of a lost one, and showed its objects](bucket-id-is-assigned-twice.md)
 - [Emptied witnesses let an old metadata disk pass its check](emptied-witnesses-pass-old-disk.md)
+- [An emptied witness stayed incomplete, and the next restart stopped the cluster](emptied-witness-stays-incomplete.md)
 - [A replica that differed from all others kept leading](diverged-leader-keeps-serving.md)
 - [A server of an empty cluster voted in the original groups](empty-cluster-server-votes.md)
 - [The recovery of lost commits put objects into another bucket](lost-commit-recovery-mixes-buckets.md)

@@ -14,8 +14,8 @@ A refusal also keeps the writes from before the command.
 
 **Cost.** One map update for each request of counts, on a witness. `recover` waits until the lost servers have been silent for 8 s. Servers that the operator cannot stop must be cut off from the storage servers.
 
-**Limit.** A majority that regains the witnesses between the last survey and the fence can acknowledge writes until its next poll. Witnesses of v0.5.0 report no stores.
+**Limit.** A majority that regains the witnesses between the last survey and the fence can acknowledge writes until its next poll: `TestKnownIssueMajorityRegainsWitnessesDuringRecovery`. Witnesses of v0.5.0 report no stores.
 
 **Test.** `TestRecoveryRefusesWhileTheSilentMajorityReachesTheWitnesses`. The tester's script now stops at the refusal; a copy that accepts it finds no lost put.
 
-**Review.** A model that had not written the change checked the argument against the code, and found no flaw.
+**Review.** A model that had not written the change checked the argument against the code, found no flaw, and reproduced the limit. The script's copy is as strict as the original.

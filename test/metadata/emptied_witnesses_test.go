@@ -71,7 +71,7 @@ func TestOnlyMetadataServerRestartsAfterWitnessReplacement(t *testing.T) {
 		options.Settings.DataFragments = 1
 		options.Settings.ParityFragments = 1
 	}
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
 		f.putObject("key", 100)
 		time.Sleep(20 * time.Second)
 		replaced := f.ListNodes(config.RoleStorage)[0]
