@@ -1,7 +1,7 @@
 # A process past its descriptor limit stalls long after a spike
 
 **Open.** Found by a tester (a model). 3,000 clients in one process need 33,000 connections, and had 8,192 descriptors. They sent 200 puts a second without a failure, and then 2,000 a second for 5 s.
-In one run, 88% of the puts of the next 60 s failed; in another, 79%, 32% and 2% in successive 15 s. The errors call healthy servers silent. With 1,200 clients or fewer, the process recovered within 30 s.
+In one run, 88% of the puts of the next 60 s failed; in another, 79%, 32% and 2% in successive 15 s. In a later run, only one put failed from 30 s after the spike. The errors call healthy servers silent. With 1,200 clients or fewer, the process recovered within 30 s.
 
 **Cause.** In a goroutine profile, 40,000 goroutines waited for `socketCache.mutex`. If no connection is idle, `takeIdleConnection` visits each one twice under that mutex, up to 20 times for each dial.
 A new connection needs the mutex before its handshake, and a failed one before it closes its descriptor. So handshakes time out, and each new dial lengthens the wait. That is not the only cause:
