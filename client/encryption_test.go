@@ -39,13 +39,10 @@ func useObjectLayout1(options *simcluster.Options) {
 	options.Settings.ObjectLayout = protocol.ObjectLayout1
 }
 
-// raiseObjectLayout returns once the map of f.store has the new layout.
 func (f *fixture) raiseObjectLayout() {
 	_, err := admin.UpdateSettings(f.ctx, f.NewRouter("operator"), func(settings *protocol.Settings) {
 		settings.ObjectLayout = protocol.ObjectLayout2
 	})
-	require.NoError(f.t, err)
-	_, err = f.store.GetBucket(f.ctx, bucket)
 	require.NoError(f.t, err)
 }
 
@@ -126,6 +123,7 @@ func TestUploadSpansTheChangeOfObjectLayout(t *testing.T) {
 		require.NoError(t, err)
 		parts := []client.PartInfo{f.stagePartOf("key", upload.UploadID, 1, before)}
 		f.raiseObjectLayout()
+		f.store = f.newClient("later")
 		parts = append(parts, f.stagePartOf("key", upload.UploadID, 2, after))
 		_, err = f.store.CompleteUpload(f.ctx, bucket, "key", upload.UploadID, parts, client.CompleteOptions{})
 		require.NoError(t, err)
@@ -180,6 +178,8 @@ func TestShardRefusesNewPlaintextInObjectLayout2(t *testing.T) {
 		committed, err := early.Commit(f.ctx, client.CommitOptions{})
 		require.NoError(t, err)
 		f.raiseObjectLayout()
+		// The shard's leader enforces the layout once it has the new map, which takes up to one heartbeat.
+		time.Sleep(time.Second)
 
 		_, err = late.Commit(f.ctx, client.CommitOptions{})
 		require.ErrorIs(t, err, client.ErrAttemptExpired)
@@ -196,6 +196,7 @@ func TestReaderWithoutSpansIsRefusedOnlyForEncryptedBytes(t *testing.T) {
 		data := testutil.GenerateBytes(smallSize)
 		f.putData("plaintext", data)
 		f.raiseObjectLayout()
+		f.store = f.newClient("later")
 		version := f.putData("encrypted", data).Version
 
 		router := f.NewRouter("old-client")

@@ -87,7 +87,6 @@ func isWitnessPoll(packet []byte) bool {
 func TestOverloadIsRefusedAndEndsPromptly(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		const capacity = 240
-		f.exemptLeasePolls()
 		f.limitPutRate(capacity)
 		results := f.runOpenLoop(100, 480, 480, 480, 480, 480, 480, 480, 480, 100, 100, 100)
 		var committedKeys []string
@@ -140,7 +139,6 @@ func TestClosedLoopIsNotRefusedBySaturatedCluster(t *testing.T) {
 
 func TestFailoverUnderOpenLoopFailsNoOperation(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		f.exemptLeasePolls()
 		f.limitPutRate(400)
 		for _, node := range f.ListNodes(config.RoleMetadata) {
 			f.Network.SetPacketRate(node.Config.Name, 2000)
