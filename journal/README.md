@@ -155,6 +155,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Fault testing](fault-testing.md)
 - [Runs of the fault harness, and the mutants that it detects](fault-harness-runs.md)
 - [How strict the recovery tests are](recovery-tests.md)
+- [Tests that were loosened](loosened-tests.md)
 - [What the workload of the fault harness missed](fault-workload.md)
 - [Faults during replica moves](faults-during-moves.md)
 - [Checking watches and lost files in the fault harness](harness-files-and-watches.md)
