@@ -237,6 +237,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [An aborted write appeared after a recovery, if the log had been truncated](truncated-log-hides-term-start.md)
 - [A recovery repeated a version that a later leader had acknowledged](recovery-repeats-version.md)
 - [A sole voter answered reads after a copy of it had committed](sole-voter-reads-after-its-copy.md)
+- [A recovery hung when a new server joined before the witnesses were complete](sole-voter-deadlocks-on-emptied-witnesses.md)
 
 ## Generations and their leases
 

@@ -84,3 +84,28 @@ func TestOnlyMetadataServerRestartsAfterWitnessReplacement(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+// The first Raft batch of a new server counts as an interruption. Only the old server can complete the witnesses.
+func TestOnlyVoterServesAfterInterruptionWithEmptiedWitnesses(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 1
+		options.Settings.ShardCount = 1
+		options.Settings.ReplicaCount = 1
+	}
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+		time.Sleep(20 * time.Second)
+		members := f.listWitnessNodes()
+		powerOffNodes(members)
+		for _, member := range members {
+			require.NoError(f.t, member.GetFileSystem().Remove(f.getTermStartsPath(member)))
+		}
+		failTermStartSaves(members)
+		f.startNodes(members...)
+		f.AddNode(config.RoleMetadata)
+		time.Sleep(10 * time.Second)
+		f.clearStorageFaults()
+		time.Sleep(time.Minute)
+		f.putObject("key", 100)
+		f.requireContents()
+	})
+}

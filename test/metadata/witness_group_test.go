@@ -63,7 +63,7 @@ func (f *fixture) recordCount(witnesses *witness.Client, count uint64) (isRefuse
 // requireFence requires that fencedCount is recorded, and that its start number is the latest.
 func (f *fixture) requireFence(witnesses *witness.Client) {
 	f.t.Helper()
-	startNumber, recordedCount, err := witnesses.FenceStore(f.t.Context(), fencedStoreID, 0)
+	startNumber, recordedCount, err := witnesses.FenceStore(f.t.Context(), fencedStoreID, 0, false)
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, 2, startNumber)
 	require.EqualValues(f.t, fencedCount, recordedCount)
@@ -125,7 +125,7 @@ func TestConcurrentFencesGetDistinctStartNumbers(t *testing.T) {
 		for index, witnesses := range callers {
 			calls.Go(func() {
 				var err error
-				startNumbers[index], _, err = witnesses.FenceStore(t.Context(), fencedStoreID, 10)
+				startNumbers[index], _, err = witnesses.FenceStore(t.Context(), fencedStoreID, 10, false)
 				assert.NoError(t, err)
 			})
 		}
@@ -354,7 +354,7 @@ func TestFenceSucceedsWhileAWitnessHasTheAddressOfAnother(t *testing.T) {
 
 		witnesses := f.newWitnessClient("caller")
 		for expectedNumber := uint64(1); expectedNumber <= 20; expectedNumber++ {
-			startNumber, _, err := witnesses.FenceStore(f.newContext(time.Minute), fencedStoreID, 0)
+			startNumber, _, err := witnesses.FenceStore(f.newContext(time.Minute), fencedStoreID, 0, false)
 			require.NoError(t, err)
 			require.Equal(t, expectedNumber, startNumber)
 		}

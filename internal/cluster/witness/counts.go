@@ -56,22 +56,25 @@ func (c *Client) RecordCounts(ctx context.Context, counts map[uint64]uint64) (re
 // FenceStore returns a start number of at least minStartNumber that no other call gets, and that is above those of all
 // recorded counts and earlier calls. From then on, RecordCounts refuses the store's counts with a lower start number.
 // recordedCount is at least every count that it has not refused. Without a group, FenceStore returns minStartNumber.
-// It fails with ErrCountUnknown if the store has had a start number, and emptied members may hide its count.
+// Unless acceptsEmptiedMembers is set, it fails with ErrCountUnknown if the store has had a start number, and emptied
+// members may hide its count.
 //
 // The number is reserved on a quorum before any member gets it as a fence. So an interrupted call leaves no fence that
 // would refuse the counts of the next one.
 func (c *Client) FenceStore(
-	ctx context.Context, storeID, minStartNumber uint64,
+	ctx context.Context, storeID, minStartNumber uint64, acceptsEmptiedMembers bool,
 ) (startNumber, recordedCount uint64, err error) {
 	if !c.router.View().HasWitnessGroup() {
 		return minStartNumber, 0, nil
 	}
-	var gracePeriod time.Duration
+	// No count is recorded before a store's first start number.
+	requiresCount := (minStartNumber > 1) && !acceptsEmptiedMembers && !c.AcceptsEmptiedMembers
+	attempt := fenceAttempt{minStartNumber: minStartNumber, requiresCount: requiresCount}
 	for retryIndex := 0; ; retryIndex++ {
-		startNumber, recordedCount, err = c.tryFence(ctx, storeID, minStartNumber, gracePeriod)
-		if errors.Is(err, ErrCountUnknown) && (gracePeriod == 0) {
+		startNumber, recordedCount, err = c.tryFence(ctx, storeID, attempt)
+		if errors.Is(err, ErrCountUnknown) && (attempt.gracePeriod == 0) {
 			// The members outside the fastest quorum may be complete.
-			gracePeriod = transferGracePeriod
+			attempt.gracePeriod = transferGracePeriod
 			continue
 		}
 		if !errors.Is(err, errStartNumberTaken) {
@@ -84,21 +87,28 @@ func (c *Client) FenceStore(
 
 var errStartNumberTaken = errors.New("another caller has taken the start number")
 
+// fenceAttempt holds the parameters that the rounds of one attempt share.
+type fenceAttempt struct {
+	minStartNumber uint64
+	requiresCount  bool
+	gracePeriod    time.Duration
+}
+
 func (c *Client) tryFence(
-	ctx context.Context, storeID, minStartNumber uint64, gracePeriod time.Duration,
+	ctx context.Context, storeID uint64, attempt fenceAttempt,
 ) (startNumber, recordedCount uint64, err error) {
 	// The first round changes nothing, so calls without a quorum use up no numbers.
-	previous, err := c.runFenceRound(ctx, &protocol.StoreCount{StoreId: storeID}, minStartNumber, gracePeriod)
+	previous, err := c.runFenceRound(ctx, &protocol.StoreCount{StoreId: storeID}, attempt)
 	if err != nil {
 		return 0, 0, err
 	}
-	startNumber = max(minStartNumber, max(previous[0].ReservedStartNumber, getUsedStartNumber(previous[0]))+1)
+	startNumber = max(attempt.minStartNumber, max(previous[0].ReservedStartNumber, getUsedStartNumber(previous[0]))+1)
 	if startNumber > maxStartNumber {
 		return 0, 0, fmt.Errorf("store %016x needs start number %d, the limit is %d",
 			storeID, startNumber, maxStartNumber)
 	}
 	update := &protocol.StoreCount{StoreId: storeID, ReservedStartNumber: startNumber}
-	previous, err = c.runFenceRound(ctx, update, minStartNumber, gracePeriod)
+	previous, err = c.runFenceRound(ctx, update, attempt)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -106,7 +116,7 @@ func (c *Client) tryFence(
 		return 0, 0, errStartNumberTaken
 	}
 	update.Fence = startNumber
-	previous, err = c.runFenceRound(ctx, update, minStartNumber, gracePeriod)
+	previous, err = c.runFenceRound(ctx, update, attempt)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -118,18 +128,16 @@ func (c *Client) tryFence(
 
 // runFenceRound is mergeCounts for one round of FenceStore.
 func (c *Client) runFenceRound(
-	ctx context.Context, update *protocol.StoreCount, minStartNumber uint64, gracePeriod time.Duration,
+	ctx context.Context, update *protocol.StoreCount, attempt fenceAttempt,
 ) ([]*protocol.StoreCount, error) {
-	// No count is recorded before a store's first start number.
-	requiresCount := (minStartNumber > 1) && !c.AcceptsEmptiedMembers
-	round := poll{kind: clustermap.MajorityQuorum, gracePeriod: gracePeriod}
+	round := poll{kind: clustermap.MajorityQuorum, gracePeriod: attempt.gracePeriod}
 	previous, mayHideCount, err := c.mergeCounts(ctx, round, update)
-	if (err != nil) || !requiresCount {
+	if (err != nil) || !attempt.requiresCount {
 		return previous, err
 	}
 	// A transfer completes the members once the map records their loss, which lasts until every replica has caught up.
 	isForgotten := c.router.View().GetWitnessGroup().GetHasLostTermStarts() &&
-		(getUsedStartNumber(previous[0]) < minStartNumber-1)
+		(getUsedStartNumber(previous[0]) < attempt.minStartNumber-1)
 	if mayHideCount || isForgotten {
 		return nil, ErrCountUnknown
 	}

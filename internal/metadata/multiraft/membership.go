@@ -52,6 +52,11 @@ func (c *configuration) allowsUnanimity() bool {
 	return (len(c.voters) > 1) && (len(c.outgoingVoters) != 1)
 }
 
+// isSoleVoter reports whether replicaID is the only voter, or the only outgoing voter.
+func (c *configuration) isSoleVoter(replicaID uint64) bool {
+	return slices.Equal(c.voters, []uint64{replicaID}) || slices.Equal(c.outgoingVoters, []uint64{replicaID})
+}
+
 // isUnanimous reports whether every voter is counted, and that suffices for a decision.
 func (c *configuration) isUnanimous(isCounted func(replicaID uint64) bool) bool {
 	return c.allowsUnanimity() && !slices.ContainsFunc(c.replicaIDs, func(replicaID uint64) bool {

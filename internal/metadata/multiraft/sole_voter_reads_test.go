@@ -19,7 +19,7 @@ func TestSoleVoterServesNoReadAfterItsCopyHasRun(t *testing.T) {
 
 		witnesses := witnessClient{cluster: c, nodeID: 1}
 		minStartNumber := raftlog.GetStartNumber(host.SyncCount()) + 1
-		startNumber, _, err := witnesses.FenceStore(t.Context(), host.storeID, minStartNumber)
+		startNumber, _, err := witnesses.FenceStore(t.Context(), host.storeID, minStartNumber, false)
 		require.NoError(t, err)
 		_, err = witnesses.RecordCounts(t.Context(), map[uint64]uint64{host.storeID: (startNumber << 40) + 1})
 		require.NoError(t, err)

@@ -97,10 +97,13 @@ func (h *Host) runVerifications() {
 // after the comparison. It then continues under a new one.
 func (h *Host) verifyStore(timeout time.Duration) error {
 	requiredCount := h.verification.requiredCount.Load()
+	// A sole voter that has passed once relies on emptied witnesses anyway, since they record its counts.
+	// A refusal would be permanent, because only its own commits can complete them.
+	acceptsEmptied := (h.verification.passedCount.Load() > 0) && h.isSoleVoterOfAnyGroup()
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	minStartNumber := raftlog.GetStartNumber(h.SyncCount()) + 1
-	startNumber, recordedCount, err := h.options.Witnesses.FenceStore(ctx, h.storeID, minStartNumber)
+	startNumber, recordedCount, err := h.options.Witnesses.FenceStore(ctx, h.storeID, minStartNumber, acceptsEmptied)
 	h.noteWitnessResult(err)
 	if err != nil {
 		return err
@@ -117,6 +120,18 @@ func (h *Host) verifyStore(timeout time.Duration) error {
 	h.verification.passedCount.Store(requiredCount)
 	h.inbox.addCommand(h.loop.finishVerification)
 	return nil
+}
+
+// isSoleVoterOfAnyGroup is false if the host has stopped.
+func (h *Host) isSoleVoterOfAnyGroup() bool {
+	var isSoleVoter bool
+	err := h.runInLoop(func() error {
+		for _, g := range *h.groups.Load() {
+			isSoleVoter = isSoleVoter || ((g.node != nil) && g.configuration.isSoleVoter(g.ReplicaID))
+		}
+		return nil
+	})
+	return (err == nil) && isSoleVoter
 }
 
 func (h *Host) saveStartNumber(startNumber uint64) error {

@@ -33,7 +33,9 @@ type Witnesses interface {
 	// RecordCounts records counts by store ID, except those whose start number is fenced.
 	RecordCounts(ctx context.Context, counts map[uint64]uint64) (refusedStoreIDs []uint64, err error)
 	// FenceStore fences the start numbers below a new one, and returns the highest count that was recorded until then.
-	FenceStore(ctx context.Context, storeID, minStartNumber uint64) (startNumber, recordedCount uint64, err error)
+	FenceStore(
+		ctx context.Context, storeID, minStartNumber uint64, acceptsEmptiedMembers bool,
+	) (startNumber, recordedCount uint64, err error)
 }
 
 // absentWitnesses is the default of Options.Witnesses.

@@ -86,7 +86,7 @@ func (c witnessClient) RecordCounts(ctx context.Context, counts map[uint64]uint6
 }
 
 func (c witnessClient) FenceStore(
-	ctx context.Context, storeID, minStartNumber uint64,
+	ctx context.Context, storeID, minStartNumber uint64, _ bool,
 ) (startNumber, recordedCount uint64, err error) {
 	err = c.call(ctx, 0, func(w *testWitnesses) {
 		recordedCount = w.counts[storeID]

@@ -1,0 +1,17 @@
+# A recovery hung when a new server joined before the witnesses were complete
+
+`TestRecoveryRefusesWithoutAnyHolderOfTermStarts` failed in 9 of 240 runs after [the fix for emptied witnesses](emptied-witnesses-pass-old-disk.md). The recovered control group never confirmed a read.
+
+**Cause.** The survivor was the group's only voter. The first Raft batch of a replacement server counts as an interruption, after which the store is verified again.
+If that batch preceded the transfer that completes the witnesses, the verification was refused. The transfer needs the control group, so the refusal was permanent.
+
+**Fix.** A store that has passed a verification in this process, and is the only voter of a group, accepts emptied witnesses. It still fences, and compares its count with what they have.
+
+**Safety.** A start is verified as strictly as before, and an old disk can only enter through a start. A repeated verification guards against a copy that ran while the original was paused.
+A sole voter needs no batch to resume, so its guard is the fence that refuses its counts, which emptied witnesses have lost in either case.
+
+**Limit.** The exception covers the store's other groups too. That matters only if it is paused while it has groups of both kinds, a copy runs in its place, and then a quorum of witnesses is emptied.
+
+**Cost.** One command on the event loop for each repeated verification, and no request.
+
+**Test.** `TestOnlyVoterServesAfterInterruptionWithEmptiedWitnesses`, which failed in 3 of 3 runs without the fix. With it, both tests passed 400 runs.
