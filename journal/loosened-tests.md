@@ -44,3 +44,11 @@ Each server enforces `object_layout` [once it has the new map](bugs/plaintext-af
 - `TestShardRefusesNewPlaintextInObjectLayout2` failed 3 of 300 runs, because the shard's leader accepted the commit. It now waits for one heartbeat first, and passed 1,200 of 1,200.
 
 To remove both, the change must wait until every server that is up has the map.
+
+## With tunnels allowed
+
+One run allowed tunnels in every simulated cluster. 1,308 tests passed, and these seven failed, which pass with the default. Their causes were not examined.
+The count is a lower bound: the last of them ended `./client` with a panic, and `./test/metadata` was stopped after 225 s, which left at least 274 tests unfinished.
+
+- `./internal/gateway`: `TestOldPresignedPutNeedsNoControlGroup`, `TestPromiseRefusedCopyRetryFencesFirstTry`, `TestRefusedCompletionRetryFencesFirstTry`, `TestVersioningIsReportedOnlyOnceEveryShardAppliesIt`
+- `./client`: `TestTraceNamesDelayedLeaderOfInlineObject`, `TestSlowRequestLogIgnoresSlowSource`, `TestUndeletePrefixContinuesAfterManifestExpires`
