@@ -5,7 +5,7 @@
 **Cause.** The survivor was the group's only voter. The first Raft batch of a replacement server counts as an interruption, after which the store is verified again.
 If that batch preceded the transfer that completes the witnesses, the verification was refused. The transfer needs the control group, so the refusal was permanent.
 
-**Fix.** A store that has passed a verification in this process, and is the only voter of a group, accepts emptied witnesses. It still fences, and compares its count with what they have.
+**Fix.** A store that has passed a verification in this process, and is the only voter of a group, accepts emptied witnesses, unless its count has been refused since. It still fences, and compares its count with what they have.
 
 **Safety.** A start is verified as strictly as before, and an old disk can only enter through a start. A repeated verification guards against a copy that ran while the original was paused.
 A sole voter needs no batch to resume, so its guard is the fence that refuses its counts, which emptied witnesses have lost in either case.
@@ -15,3 +15,7 @@ A sole voter needs no batch to resume, so its guard is the fence that refuses it
 **Cost.** One command on the event loop for each repeated verification, and no request.
 
 **Test.** `TestOnlyVoterServesAfterInterruptionWithEmptiedWitnesses`, which failed in 3 of 3 runs without the fix. With it, both tests passed 400 runs.
+
+**Review.** A model that had not written the change found that the exception also covered a store whose count had been refused, which proves that a copy has run.
+If its fence failed until the witnesses were emptied, it passed, and a get missed the copy's acknowledged put: in 10 of 10 runs, and in none before the change. `TestFencedSoleVoterAcceptsNoEmptiedWitnesses` covers that.
+An original that returns only after they were emptied misses that put with and without the change.

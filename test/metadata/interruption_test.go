@@ -3,15 +3,20 @@ package metadata_test
 import (
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // movableAddress is a network and its listener, whose address the test can give to another host and take back.
@@ -104,5 +109,53 @@ func TestOriginalDoesNotVoteAfterItsCopyHasRun(t *testing.T) {
 		require.ErrorContains(t, original.Err(), "rolled back")
 		f.startNodes(holder)
 		f.requireContents()
+	})
+}
+
+// The witnesses refuse the original's count, but cannot save its fence, and are then replaced by empty servers.
+func TestFencedSoleVoterAcceptsNoEmptiedWitnesses(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 1
+		options.Settings.ShardCount = 1
+		options.Settings.ReplicaCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		time.Sleep(20 * time.Second)
+		copied := f.listMetadataNodes()[0]
+		copied.Kill()
+		disk := copied.GetFileSystem().Clone()
+		network := &movableAddress{
+			Network: f.Network.Host(otherHost), connections: make(chan net.Conn), closed: make(chan struct{}),
+		}
+		original, err := node.Start(copied.Config, node.Environment{
+			FS: disk, Network: network, WallClock: time.Now, Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		defer original.Close()
+		time.Sleep(10 * time.Second)
+
+		require.NoError(t, network.Listener.Close())
+		f.Network.Isolate(otherHost)
+		f.Network.ResetConnections(otherHost)
+		copied.ReplaceDisk(disk.Clone())
+		f.startNodes(copied)
+		f.putObject("latest", 100)
+		copied.Kill()
+
+		members := f.ListNodes(config.RoleStorage)
+		for _, member := range members {
+			member.GetFileSystem().SetFaultHook(func(_ filesystem.Operation, path string) error {
+				if strings.Contains(path, "count") {
+					return syscall.EIO
+				}
+				return nil
+			})
+		}
+		require.NoError(t, network.acquireAddress())
+		f.Network.Heal()
+		time.Sleep(10 * time.Second)
+		powerOffNodes(members)
+		f.emptyNodes(members...)
+		require.ErrorIs(t, f.statLatestKey(time.Minute), client.ErrUnavailable)
 	})
 }

@@ -29,6 +29,8 @@ const (
 type verification struct {
 	// The store is verified while both are equal. requiredCount starts at 1.
 	requiredCount, passedCount atomic.Uint64
+	// isFenced means that the witnesses have refused the present start number, which proves that a copy has run.
+	isFenced atomic.Bool
 	// required wakes verifyStore.
 	required chan struct{}
 }
@@ -99,7 +101,8 @@ func (h *Host) verifyStore(timeout time.Duration) error {
 	requiredCount := h.verification.requiredCount.Load()
 	// A sole voter that has passed once relies on emptied witnesses anyway, since they record its counts.
 	// A refusal would be permanent, because only its own commits can complete them.
-	acceptsEmptied := (h.verification.passedCount.Load() > 0) && h.isSoleVoterOfAnyGroup()
+	acceptsEmptied := (h.verification.passedCount.Load() > 0) && !h.verification.isFenced.Load() &&
+		h.isSoleVoterOfAnyGroup()
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	minStartNumber := raftlog.GetStartNumber(h.SyncCount()) + 1
@@ -117,6 +120,7 @@ func (h *Host) verifyStore(timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
+	h.verification.isFenced.Store(false)
 	h.verification.passedCount.Store(requiredCount)
 	h.inbox.addCommand(h.loop.finishVerification)
 	return nil

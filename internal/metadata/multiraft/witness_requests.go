@@ -172,6 +172,7 @@ func (h *Host) recordCounts(counts map[uint64]uint64, timeout time.Duration) (re
 	h.noteWitnessResult(err)
 	isCurrent := raftlog.GetStartNumber(counts[h.storeID]) == raftlog.GetStartNumber(h.getAnnouncedCount())
 	if slices.Contains(refusedStoreIDs, h.storeID) && isCurrent {
+		h.verification.isFenced.Store(true)
 		h.RequireVerification()
 	}
 	return refusedStoreIDs, err
