@@ -403,6 +403,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A reader lost its fragments while a deletion of its bucket was undecided](sealed-bucket-expires-reader.md)
 - [The retry of a settings change undid a later change](settings-retry-undoes-later-change.md)
 - [A put during a change of the coding got a stripe of neither coding](upload-across-coding-change.md)
+- [A bucket that was created again had the creation time of its predecessor](recreated-bucket-has-same-creation-time.md)
 
 ## Zones and racks
 

@@ -159,7 +159,9 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 	}
 	bucket := &protocol.Bucket{
 		Id: getNextBucketID(d.Buckets), Name: request.Name, IsWriteOnce: request.IsWriteOnce,
-		CreatedUnixMs: nowUnixMs, RequestId: request.RequestId, IsRangeGuardDisabled: request.IsRangeGuardDisabled,
+		RequestId: request.RequestId, IsRangeGuardDisabled: request.IsRangeGuardDisabled,
+		// Mirrors and watch cursors distinguish the buckets of one name by this time, so it increases with any clock.
+		CreatedUnixMs: max(nowUnixMs, latest.GetCreatedUnixMs()+1),
 	}
 	if d.canReuseID(latest) {
 		// The ID selects each key's shard, so the name keeps its outcomes and its versions keep growing.

@@ -30,3 +30,15 @@ func TestDuplicateBucketUpdateDoesNotUndoLaterOne(t *testing.T) {
 	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, updateBucket(first))
 	require.False(t, f.BucketByName("runs").IsRangeGuardDisabled)
 }
+
+func TestCreationTimesOfOneNameIncreaseWithAnyClock(t *testing.T) {
+	f := newMapFixture(t)
+	var creationTimes []int64
+	for index, nowUnixMs := range []int64{100, 100, 100, 50, 200} {
+		request := &protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{byte(index)}, KnownEpoch: f.Epoch()}
+		require.NoError(t, f.commit(func(d *draft) error { return d.createBucket(request, nowUnixMs) }))
+		creationTimes = append(creationTimes, f.BucketByName("runs").CreatedUnixMs)
+		f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
+	}
+	require.Equal(t, []int64{100, 101, 102, 103, 200}, creationTimes)
+}
