@@ -87,12 +87,7 @@ func TestOnlyMetadataServerRestartsAfterWitnessReplacement(t *testing.T) {
 
 // The first Raft batch of a new server counts as an interruption. Only the old server can complete the witnesses.
 func TestOnlyVoterServesAfterInterruptionWithEmptiedWitnesses(t *testing.T) {
-	configure := func(options *simcluster.Options) {
-		options.MetadataCount = 1
-		options.Settings.ShardCount = 1
-		options.Settings.ReplicaCount = 1
-	}
-	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+	runSimulation(t, configureSoleVoter, func(_ *testing.T, f *fixture) {
 		time.Sleep(20 * time.Second)
 		members := f.listWitnessNodes()
 		powerOffNodes(members)

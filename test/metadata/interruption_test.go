@@ -112,36 +112,45 @@ func TestOriginalDoesNotVoteAfterItsCopyHasRun(t *testing.T) {
 	})
 }
 
+func configureSoleVoter(options *simcluster.Options) {
+	options.MetadataCount = 1
+	options.Settings.ShardCount = 1
+	options.Settings.ReplicaCount = 1
+}
+
+// commitOnCopyOfSoleVoter isolates the only metadata server, while a copy of it commits the key "latest" and stops.
+func (f *fixture) commitOnCopyOfSoleVoter() (reconnectOriginal func(), original *node.Node) {
+	time.Sleep(20 * time.Second)
+	copied := f.listMetadataNodes()[0]
+	copied.Kill()
+	disk := copied.GetFileSystem().Clone()
+	network := &movableAddress{
+		Network: f.Network.Host(otherHost), connections: make(chan net.Conn), closed: make(chan struct{}),
+	}
+	original, err := node.Start(copied.Config, node.Environment{
+		FS: disk, Network: network, WallClock: time.Now, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(f.t, err)
+	time.Sleep(10 * time.Second)
+
+	require.NoError(f.t, network.Listener.Close())
+	f.Network.Isolate(otherHost)
+	f.Network.ResetConnections(otherHost)
+	copied.ReplaceDisk(disk.Clone())
+	f.startNodes(copied)
+	f.putObject("latest", 100)
+	copied.Kill()
+	return func() {
+		require.NoError(f.t, network.acquireAddress())
+		f.Network.Heal()
+	}, original
+}
+
 // The witnesses refuse the original's count, but cannot save its fence, and are then replaced by empty servers.
 func TestFencedSoleVoterAcceptsNoEmptiedWitnesses(t *testing.T) {
-	configure := func(options *simcluster.Options) {
-		options.MetadataCount = 1
-		options.Settings.ShardCount = 1
-		options.Settings.ReplicaCount = 1
-	}
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
-		time.Sleep(20 * time.Second)
-		copied := f.listMetadataNodes()[0]
-		copied.Kill()
-		disk := copied.GetFileSystem().Clone()
-		network := &movableAddress{
-			Network: f.Network.Host(otherHost), connections: make(chan net.Conn), closed: make(chan struct{}),
-		}
-		original, err := node.Start(copied.Config, node.Environment{
-			FS: disk, Network: network, WallClock: time.Now, Logger: slog.New(slog.DiscardHandler),
-		})
-		require.NoError(t, err)
+	runSimulation(t, configureSoleVoter, func(t *testing.T, f *fixture) {
+		reconnectOriginal, original := f.commitOnCopyOfSoleVoter()
 		defer original.Close()
-		time.Sleep(10 * time.Second)
-
-		require.NoError(t, network.Listener.Close())
-		f.Network.Isolate(otherHost)
-		f.Network.ResetConnections(otherHost)
-		copied.ReplaceDisk(disk.Clone())
-		f.startNodes(copied)
-		f.putObject("latest", 100)
-		copied.Kill()
-
 		members := f.ListNodes(config.RoleStorage)
 		for _, member := range members {
 			member.GetFileSystem().SetFaultHook(func(_ filesystem.Operation, path string) error {
@@ -151,8 +160,7 @@ func TestFencedSoleVoterAcceptsNoEmptiedWitnesses(t *testing.T) {
 				return nil
 			})
 		}
-		require.NoError(t, network.acquireAddress())
-		f.Network.Heal()
+		reconnectOriginal()
 		time.Sleep(10 * time.Second)
 		powerOffNodes(members)
 		f.emptyNodes(members...)
