@@ -28,15 +28,15 @@ func (f *fixture) restartWithEmptiedWitnesses(prepareRestart func(first *simclus
 	f.startNodes(nodes[2])
 }
 
-func (f *fixture) statLatestKey(timeout time.Duration) error {
-	_, err := f.NewClient("reader").Stat(f.newContext(timeout), bucketName, "latest")
+func (f *fixture) statLatestKey() error {
+	_, err := f.NewClient("reader").Stat(f.newContext(time.Minute), bucketName, "latest")
 	return err
 }
 
 func TestEmptiedWitnessesPassNoOldDisk(t *testing.T) {
 	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
 		f.restartWithEmptiedWitnesses(func(first *simcluster.Node) func() { return f.prepareRollback(first) })
-		require.ErrorIs(t, f.statLatestKey(time.Minute), client.ErrUnavailable)
+		require.ErrorIs(t, f.statLatestKey(), client.ErrUnavailable)
 
 		f.startNodes(f.listMetadataNodes()[1])
 		time.Sleep(time.Minute)
@@ -49,7 +49,7 @@ func TestOperatorAcceptsEmptiedWitnesses(t *testing.T) {
 		f.restartWithEmptiedWitnesses(func(first *simcluster.Node) func() {
 			return func() { f.startNodes(first) }
 		})
-		require.ErrorIs(t, f.statLatestKey(time.Minute), client.ErrUnavailable)
+		require.ErrorIs(t, f.statLatestKey(), client.ErrUnavailable)
 
 		for _, index := range []int{0, 2} {
 			node := f.listMetadataNodes()[index]
@@ -57,7 +57,7 @@ func TestOperatorAcceptsEmptiedWitnesses(t *testing.T) {
 			node.Config.AcceptEmptiedWitnesses = true
 			f.startNodes(node)
 		}
-		require.NoError(t, f.statLatestKey(time.Minute))
+		require.NoError(t, f.statLatestKey())
 	})
 }
 

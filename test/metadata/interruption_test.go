@@ -164,6 +164,6 @@ func TestFencedSoleVoterAcceptsNoEmptiedWitnesses(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		powerOffNodes(members)
 		f.emptyNodes(members...)
-		require.ErrorIs(t, f.statLatestKey(time.Minute), client.ErrUnavailable)
+		require.ErrorIs(t, f.statLatestKey(), client.ErrUnavailable)
 	})
 }

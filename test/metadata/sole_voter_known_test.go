@@ -5,7 +5,6 @@ package metadata_test
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -20,7 +19,7 @@ func TestKnownIssueSoleVoterResumesAmongEmptiedWitnesses(t *testing.T) {
 		powerOffNodes(members)
 		f.emptyNodes(members...)
 		reconnectOriginal()
-		isReproduced := errors.Is(f.statLatestKey(time.Minute), client.ErrNotFound)
+		isReproduced := errors.Is(f.statLatestKey(), client.ErrNotFound)
 		testutil.RequireKnownIssue(t, isReproduced, "an acknowledged key is not found")
 	})
 }
