@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -20,6 +19,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
 	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 const (
@@ -198,8 +198,7 @@ func measureDuration(run func()) time.Duration {
 }
 
 func (f *fixture) tryStage(size int) (*protocol.Stripe, []byte, error) {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(rand.Int())}).Read(data)
+	data := testutil.GenerateBytes(size)
 	stripe, err := f.transfer.Stage(f.t.Context(), protocol.NewAttemptID(1, 1, time.Now()), data)
 	return stripe, data, err
 }
