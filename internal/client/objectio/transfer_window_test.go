@@ -15,8 +15,8 @@ func TestTransferWindowFollowsTransferDuration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stripeBytes, workerCount = 24 << 20, 8
 		ctx := WithTransferWindow(t.Context())
-		// countInFlight returns the number of transfers in flight in the fifth round.
-		countInFlight := func(duration time.Duration) int64 {
+		// countInFlight returns the number of transfers in flight after roundCount rounds.
+		countInFlight := func(duration time.Duration, roundCount int) int64 {
 			var inFlightCount atomic.Int64
 			var workers sync.WaitGroup
 			defer workers.Wait()
@@ -32,11 +32,12 @@ func TestTransferWindowFollowsTransferDuration(t *testing.T) {
 					}
 				})
 			}
-			time.Sleep(4*duration + duration/2)
+			time.Sleep(time.Duration(roundCount)*duration + duration/2)
 			return inFlightCount.Load()
 		}
-		require.EqualValues(t, workerCount, countInFlight(time.Second))
-		require.EqualValues(t, 1, countInFlight(maxPromptStripeDuration))
-		require.EqualValues(t, workerCount, countInFlight(time.Second))
+		// If all transfers of a round end before the next one starts, the rounds have 1, 2, 3, 5, 7 and 8 transfers.
+		require.EqualValues(t, workerCount, countInFlight(time.Second, 5))
+		require.EqualValues(t, 1, countInFlight(maxPromptStripeDuration, 4))
+		require.EqualValues(t, workerCount, countInFlight(time.Second, 5))
 	})
 }
