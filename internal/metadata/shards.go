@@ -24,6 +24,8 @@ type shardState struct {
 	lookups      shardLookups
 	clock        shardClock
 	deletes      deleteProgress
+	// hasConfirmedWatch means that a watch request has confirmed a read since the replica was loaded.
+	hasConfirmedWatch atomic.Bool
 }
 
 func (state *shardState) isLeader() bool { return state.leadershipChangeCount.Load()%2 == 1 }

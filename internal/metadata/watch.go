@@ -156,6 +156,10 @@ func (q *watchQuery) readEndIndex(read shardRead) (uint64, error) {
 // streamEvents keeps the request open while it is caught up, so that a commit costs each of its watchers one message.
 // A watcher with a backlog gets an answer instead, and its next request paces the server.
 func (q *watchQuery) streamEvents(ctx context.Context) error {
+	err := q.confirmPositions(ctx)
+	if (err != nil) || (len(q.request.Positions) == 0) {
+		return err
+	}
 	for range min(q.request.PartialReplyCount, protocol.MaxPartialWatchReplyCount) {
 		err := q.waitForEvents(ctx)
 		hasOnlyEvents := (len(q.response.Events) > 0) && (len(q.response.Redirects) == 0)
@@ -173,6 +177,32 @@ func (q *watchQuery) streamEvents(ctx context.Context) error {
 		q.response.Events = nil
 	}
 	return q.waitForEvents(ctx)
+}
+
+// confirmPositions spares each event of a request with content_type a lookup by its watcher. A watcher's first request
+// for a shard at a server has no wait_ms, and makes the replica apply every removal that preceded the watch.
+// A shard that is not confirmed gets a redirect, and leaves the request.
+func (q *watchQuery) confirmPositions(ctx context.Context) error {
+	if q.request.ContentType == "" {
+		return nil
+	}
+	var shardIDs []protocol.ShardID
+	for _, position := range q.request.Positions {
+		if (q.request.WaitMs == 0) || !q.server.shards[position.ShardId].hasConfirmedWatch.Load() {
+			shardIDs = append(shardIDs, position.ShardId)
+		}
+	}
+	reads, redirects, err := q.server.confirmShards(ctx, shardIDs)
+	for _, read := range reads {
+		read.shard.hasConfirmedWatch.Store(true)
+	}
+	q.response.Redirects = redirects
+	for _, redirect := range redirects {
+		q.request.Positions = slices.DeleteFunc(q.request.Positions, func(position *protocol.WatchPosition) bool {
+			return position.ShardId == redirect.ShardId
+		})
+	}
+	return err
 }
 
 // waitForEvents fills the response once it has an event, a redirect or a backlog, or wait_ms has passed.

@@ -30,6 +30,7 @@ func (r *changeRecorder) Load(source pebble.Reader) (err error) {
 	if err != nil {
 		return err
 	}
+	r.state.hasConfirmedWatch.Store(false)
 	r.changeLog.ResetReplica(r.state.id, r.appliedIndex)
 	return r.Shard.Load(source)
 }

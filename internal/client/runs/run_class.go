@@ -30,7 +30,7 @@ const (
 	OriginCommit
 )
 
-// GetManifestOrigin requires the result of a lookup, since a listing has no content type.
+// GetManifestOrigin requires the result of a lookup, since a listing has no content type. OriginCommit needs none.
 func GetManifestOrigin(info objectio.ObjectInfo) ManifestOrigin {
 	isRunCommit, isRecorded := objectio.GetRunCommitMark(info)
 	hasType := hasManifestContentType(info) || objectio.InheritsManifestType(info)

@@ -32,6 +32,10 @@ func TestEachRuleOfWatchCatchUpHasAFailingTest(t *testing.T) {
 			substitution{scanPath, "!hasLed() {\n\t\treturn nil", "!hasLed() {\n\t\treturn read.checkResult(nil)"},
 			"./client", "TestWatchScanAnswersForTheShardsThatHaveNotMoved",
 		},
+		"first-request-confirms": {
+			substitution{"internal/metadata/watch.go", "(q.request.WaitMs == 0) || ", ""},
+			"./test/metadata", "TestUnconfirmedLeaderReportsNoRunToANewWatch",
+		},
 		"long-poll-accepts-progress": {
 			substitution{"internal/client/watcher/watch_long_poll.go", " OnProgress: onProgress,", ""},
 			"./client", "TestWatchWaitsWhileItsScanQueueMakesProgress",
