@@ -12,14 +12,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// The files of a run are looked up in windows of consecutive paths, whose members are neighbours in their packs.
-// A window grows after each prompt lookup. See journal/batched-reads.md.
-const (
-	minLookupWindowCount = 256
-	maxLookupWindowCount = 16 * 1024
-	lookupWindowGrowth   = 4
-)
-
 // lookUpFiles returns the state of each file's key below directory. A key that is too long counts as absent.
 func (c *Client) lookUpFiles(
 	ctx context.Context, bucket, directory string, files []*ManifestFile, options objectio.LookupBatchOptions,
@@ -60,7 +52,8 @@ type fileLookup struct {
 	options    objectio.LookupBatchOptions
 }
 
-// forEachFileWindow calls use for consecutive windows of the selected files, while it looks up the next one.
+// forEachFileWindow calls use for each window of the selected files, while it looks up the next one.
+// Without LocatesContent, the files keep their order.
 func (c *Client) forEachFileWindow(parent context.Context, lookup fileLookup, use func(fileWindow) error) error {
 	group, ctx := errgroup.WithContext(parent)
 	windows := make(chan fileWindow)
@@ -73,26 +66,21 @@ func (c *Client) forEachFileWindow(parent context.Context, lookup fileLookup, us
 		}
 		return nil
 	})
-	group.Go(func() (err error) {
+	group.Go(func() error {
 		defer close(windows)
-		for nextIndex, fileCount := 0, minLookupWindowCount; ; {
-			var window fileWindow
-			for ; (nextIndex < len(lookup.files)) && (len(window.files) < fileCount); nextIndex++ {
-				if (lookup.isSelected == nil) || lookup.isSelected(&lookup.files[nextIndex]) {
-					window.files = append(window.files, &lookup.files[nextIndex])
-				}
+		queue := lookupQueue{client: c, lookup: lookup, unplannedFiles: lookup.files, limitBytes: minLookupWindowBytes}
+		for {
+			files, err := queue.takeWindow(ctx)
+			if (err != nil) || (len(files) == 0) {
+				return err
 			}
-			if len(window.files) == 0 {
-				return nil
-			}
+			window := fileWindow{files: files}
 			startTime := time.Now()
 			window.states, err = c.lookUpFiles(ctx, lookup.bucket, lookup.directory, window.files, lookup.options)
 			if err != nil {
 				return err
 			}
-			if time.Since(startTime) < maxPromptFileDuration {
-				fileCount = min(fileCount*lookupWindowGrowth, maxLookupWindowCount)
-			}
+			queue.recordDuration(time.Since(startTime))
 			select {
 			case windows <- window:
 			case <-ctx.Done():
