@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 func TestDeletePrefixDeletesAllManifestsFirst(t *testing.T) {
@@ -59,5 +61,26 @@ func TestDeletePrefixDeletesManifestBeforeNestedManifestFiles(t *testing.T) {
 		_, err = f.store.DeletePrefix(ctx, bucket, "run", options)
 		require.ErrorIs(t, err, context.Canceled)
 		f.requireAbsent("run/manifest.json")
+	})
+}
+
+func TestDeletePrefixTakesFiveRoundTripsAtAnyDepth(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		const roundTripTime = 40 * time.Millisecond
+		run := fstest.MapFS{}
+		for index := range 40 {
+			run[fmt.Sprintf("Data/L%d/C%d/tile", index%4, index)] = &fstest.MapFile{}
+		}
+		_, err := f.publishRun(writeRun(t, run), "site/sequencer/run")
+		require.NoError(t, err)
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.SetDelay("client", node.Config.Name, roundTripTime)
+		}
+		startTime := time.Now()
+		deleted, err := f.store.DeletePrefix(f.ctx, bucket, "site/sequencer/run", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		require.Equal(t, len(run)+1, deleted.ObjectCount)
+		// The map, the listing, the fences, the manifest and the files.
+		require.LessOrEqual(t, int(time.Since(startTime)/roundTripTime), 5)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -19,9 +20,6 @@ import (
 
 // deleteConcurrency lets each shard commit many deletes with one sync.
 const deleteConcurrency = 512
-
-// maxKeptPageCount bounds the pages of a removal's first listing that stay in memory. It lists the others again.
-const maxKeptPageCount = 1
 
 // DeletePrefixOptions are the options of DeletePrefix.
 type DeletePrefixOptions struct {
@@ -46,8 +44,6 @@ type prefixDeletion struct {
 	manifests map[string]runfence.Object
 	// maxVersions holds the highest version of the first listing by shard. A higher one was written later, and stays.
 	maxVersions map[protocol.ShardID]uint64
-	// keptPages holds the start of the first listing.
-	keptPages []objectio.ObservedPage
 	// ignoredVersions maps the key of a manifest above prefix to a version that lists nothing below prefix.
 	ignoredVersions sync.Map
 
@@ -74,7 +70,7 @@ func (c *Client) DeletePrefix(
 	return deleted, objectio.WrapError("delete", bucket, prefix, err)
 }
 
-// deleteAll lists a large prefix twice, so that its memory grows only with the number of manifests.
+// deleteAll lists the pages after the first one twice, so that its memory grows only with the number of manifests.
 func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	if d.prefix == "" {
 		return fmt.Errorf("%w: the prefix is empty, which would select the whole bucket", objectio.ErrInvalidArgument)
@@ -87,19 +83,20 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	}
 	deleter := &runfence.Deleter{
 		Concurrency: deleteConcurrency, Fence: d.fenceManifests, SelectAction: d.selectAction,
-		Delete: d.deleteManifest, GetMapEpoch: d.client.getMapEpoch,
+		HasObservedManifests: true, Delete: d.deleteManifest, GetMapEpoch: d.client.getMapEpoch,
 		OnKept: func(object runfence.Object, _ string) { d.recordKept(object.Key) },
 	}
-	manifests, err := d.listManifests(ctx)
-	if err == nil {
-		err = deleter.DeleteObjects(ctx, manifests)
+	firstPage, err := d.listManifests(ctx)
+	// The fences of a single page cover all manifests, which the deleter removes before it releases a file.
+	if (err == nil) && firstPage.IsTruncated {
+		err = deleter.DeleteObjects(ctx, slices.Collect(maps.Values(d.manifests)))
 	}
 	if err != nil {
 		return err
 	}
 	// The pages have the kept manifests again.
 	d.keptCount = 0
-	err = d.deletePages(ctx, deleter)
+	err = d.deletePages(ctx, deleter, firstPage)
 	if (err == nil) && (d.keptCount > 0) {
 		return fmt.Errorf("%w: %d objects, such as %q, were kept for a run that was being published or restored, "+
 			"or because of a recovery; repeat the removal to delete them too",
@@ -108,15 +105,15 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	return err
 }
 
-// listManifests sets d.manifests, d.maxVersions, d.keptPages and the totals.
-func (d *prefixDeletion) listManifests(ctx context.Context) (manifests []runfence.Object, err error) {
+// listManifests lists the whole prefix, and sets d.manifests, d.maxVersions and the totals.
+func (d *prefixDeletion) listManifests(ctx context.Context) (firstPage objectio.ObservedPage, err error) {
 	d.manifests = map[string]runfence.Object{}
 	d.maxVersions = map[protocol.ShardID]uint64{}
 	page := objectio.ObservedPage{IsTruncated: true}
-	for page.IsTruncated {
+	for isFirst := true; page.IsTruncated; isFirst = false {
 		page, err = d.client.objects.ListObserved(ctx, d.bucket, d.prefix, page.LastKey)
 		if err != nil {
-			return nil, err
+			return objectio.ObservedPage{}, err
 		}
 		var pageBytes int64
 		for _, object := range page.Objects {
@@ -125,31 +122,27 @@ func (d *prefixDeletion) listManifests(ctx context.Context) (manifests []runfenc
 			d.maxVersions[shardID] = max(d.maxVersions[shardID], object.Version)
 			if runfence.IsManifestKey(object.Key) {
 				d.manifests[object.Key] = object
-				manifests = append(manifests, object)
 			}
 		}
 		d.updateProgress(func(progress *Progress) {
 			progress.TotalFileCount += len(page.Objects)
 			progress.TotalBytes += pageBytes
 		})
-		if len(d.keptPages) < maxKeptPageCount {
-			d.keptPages = append(d.keptPages, page)
+		if isFirst {
+			firstPage = page
 		}
 	}
-	return manifests, nil
+	return firstPage, nil
 }
 
-// deletePages deletes the kept pages as one, and then one page of the second listing while it fetches the next.
-func (d *prefixDeletion) deletePages(parent context.Context, deleter *runfence.Deleter) error {
+// deletePages deletes page and those of a second listing after it, each while it fetches the next.
+func (d *prefixDeletion) deletePages(
+	parent context.Context, deleter *runfence.Deleter, page objectio.ObservedPage,
+) error {
 	group, ctx := errgroup.WithContext(parent)
 	group.SetLimit(1)
-	page := objectio.ObservedPage{IsTruncated: true}
-	var objects []runfence.Object
-	for _, page = range d.keptPages {
-		objects = append(objects, page.Objects...)
-	}
-	d.keptPages = nil
-	group.Go(func() error { return d.deleteFiles(ctx, deleter, objects) })
+	firstObjects := page.Objects
+	group.Go(func() error { return d.deleteFiles(ctx, deleter, firstObjects) })
 	for page.IsTruncated {
 		var err error
 		page, err = d.client.objects.ListObserved(ctx, d.bucket, d.prefix, page.LastKey)
@@ -170,7 +163,7 @@ func (d *prefixDeletion) deletePages(parent context.Context, deleter *runfence.D
 func (d *prefixDeletion) deleteFiles(ctx context.Context, deleter *runfence.Deleter, objects []runfence.Object) error {
 	released, err := deleter.ReleaseFiles(ctx, objects)
 	if err == nil {
-		_, err = d.deleteObjects(ctx, released)
+		_, err = d.deleteObjects(ctx, released, d.recordKept)
 	}
 	return err
 }
@@ -219,12 +212,16 @@ func (d *prefixDeletion) checkEnclosingRun(ctx context.Context, manifest runfenc
 }
 
 func (d *prefixDeletion) deleteManifest(ctx context.Context, manifest runfence.Object) (isAbsent bool, _ error) {
-	absentCount, err := d.deleteObjects(ctx, []runfence.Object{manifest})
+	// The deleter reports a manifest that stays.
+	absentCount, err := d.deleteObjects(ctx, []runfence.Object{manifest}, func(string) {})
 	return absentCount == 1, err
 }
 
 // deleteObjects deletes the objects that are unchanged, and counts the keys that were then absent.
-func (d *prefixDeletion) deleteObjects(ctx context.Context, objects []runfence.Object) (absentCount int, _ error) {
+// onKept receives each key whose delete has failed although it has the observed version.
+func (d *prefixDeletion) deleteObjects(
+	ctx context.Context, objects []runfence.Object, onKept func(key string),
+) (absentCount int, _ error) {
 	requests := make([]objectio.DeleteRequest, len(objects))
 	for index, object := range objects {
 		requests[index] = objectio.DeleteRequest{Key: object.Key, Condition: objectio.NewUnchangedCondition(object)}
@@ -245,7 +242,7 @@ func (d *prefixDeletion) deleteObjects(ctx context.Context, objects []runfence.O
 		case failure.CurrentVersion == 0:
 			absentCount++
 		case failure.CurrentVersion == object.Version:
-			d.recordKept(object.Key)
+			onKept(object.Key)
 		}
 	}
 	if (err != nil) && (ctx.Err() != nil) {

@@ -95,6 +95,9 @@ type Deleter struct {
 	Fence Fencer
 	// SelectAction is called for a manifest only if no enclosing run is kept.
 	SelectAction func(ctx context.Context, manifest Object) (Action, error)
+	// HasObservedManifests means that SelectAction returns DeleteManifest only for a version and a renewal index that
+	// the caller has observed before the call. The fences then need no order, and take one call of Fence.
+	HasObservedManifests bool
 	// Delete removes object on the condition Object.NewCondition, and reports whether the key was then absent.
 	Delete func(ctx context.Context, object Object) (isAbsent bool, err error)
 	// OnKept receives each of the given objects that the run of manifestKey has kept.
@@ -134,9 +137,13 @@ func (d *Deleter) ReleaseFiles(ctx context.Context, objects []Object) ([]Object,
 func (d *Deleter) FenceObjects(ctx context.Context, objects []Object) (released []Object, _ error) {
 	mapEpoch := d.GetMapEpoch()
 	levels, parents := groupDirectories(objects)
-	// A nested manifest may be a file of an enclosing run, so its fence must observe it before that run's fence.
-	for _, level := range slices.Backward(levels) {
-		err := d.fenceDirectories(ctx, level)
+	fenceRounds := levels
+	if d.HasObservedManifests && (len(levels) > 0) {
+		fenceRounds = [][]*directory{slices.Concat(levels...)}
+	}
+	// A nested manifest may be a file of an enclosing run, so it must be observed before that run's fence.
+	for _, round := range slices.Backward(fenceRounds) {
+		err := d.fenceDirectories(ctx, round)
 		if err != nil {
 			return nil, err
 		}

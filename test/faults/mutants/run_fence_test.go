@@ -39,7 +39,6 @@ var runFenceMutants = map[string]substitution{
 		"renewalIndex"},
 	"listing-before-fence": {
 		runsDirectory + "delete_prefix.go", "return d.client.objects.FenceBatch(ctx, d.bucket, members)", `
-		d.keptPages = nil
 		fences := make([]*protocol.FenceResult, len(keys))
 		for index, member := range members {
 			var err error
@@ -53,7 +52,7 @@ var runFenceMutants = map[string]substitution{
 		}
 		return fences, nil`,
 	},
-	"nested-fence-first": {deleterPath, "range slices.Backward(levels) {", "range levels {"},
+	"nested-fence-first": {deleterPath, "range slices.Backward(fenceRounds) {", "range fenceRounds {"},
 	"outer-manifest-first": {
 		deleterPath, "for _, level := range levels {", "for _, level := range slices.Backward(levels) {",
 	},
