@@ -124,9 +124,8 @@ type Shard struct {
 	recentAttempts         recentIDs
 	recentWrites           recentIDs
 	changedKeys            []ChangedKey
-	// isQueueDrained is set for a queue that is known to have no unprocessed row.
-	isQueueDrained [len(queueTables)]bool
-	appliedIndex   uint64
+	queueHeads             [len(queueTables)]queueHead
+	appliedIndex           uint64
 }
 
 // New returns a shard that is ready for Load.
@@ -148,7 +147,7 @@ func (s *Shard) Load(source pebble.Reader) error {
 	r := &reader{keyspace: s.keyPrefix, source: source}
 	s.state = &row.State{}
 	s.stats = Stats{}
-	s.isQueueDrained = [len(queueTables)]bool{}
+	s.queueHeads = [len(queueTables)]queueHead{}
 	s.appliedIndex = 0
 	s.rows.Store(newDisabledRowCache())
 	if r.getRow(r.makeKey(tableState), s.state) &&

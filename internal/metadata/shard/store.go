@@ -164,7 +164,7 @@ func (t *transaction) updateCaches(key rowKey, value []byte, exists bool) {
 	} else {
 		queue := slices.Index(queueTables[:], table)
 		if queue >= 0 && exists {
-			t.isQueueDrained[queue] = false
+			t.queueHeads[queue].addRow(t.trimTable(key))
 		}
 	}
 }

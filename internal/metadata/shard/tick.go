@@ -108,22 +108,23 @@ func (t *transaction) subtractFromShardTime(durationMs uint64) uint64 {
 // end are keys without the table tag. process may spend more of the tick's
 // budget, and returns false to get the same row again in the next tick.
 func (t *transaction) processQueue(queue queue, end []byte, process func(position, value []byte, budget *int) bool) {
-	if t.isQueueDrained[queue] {
+	head := &t.queueHeads[queue]
+	if !head.mayHaveRowBelow(end) && !t.usesPointReads {
 		return
 	}
 	// A row that process adds to the queue clears the flag again.
-	t.isQueueDrained[queue] = true
+	head.isEmpty = true
 	cursor := t.state.Cursors[queue]
 	budget := maxRowsPerQueue
 	table := queueTables[queue]
 	for key, value := range t.scanRange(t.makeKey(table).addBytes(cursor.Processed), t.makeKey(table).computeEnd()) {
 		position := t.trimTable(key)
 		if bytes.Compare(position, end) >= 0 {
-			t.isQueueDrained[queue] = false
+			head.addRow(position)
 			return
 		}
 		if budget <= 0 || !process(position, value, &budget) {
-			t.isQueueDrained[queue] = false
+			head.addRow(position)
 			t.state.HasMoreWork = true
 			return
 		}
