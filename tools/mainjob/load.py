@@ -115,7 +115,8 @@ class Load:
                 tasks.append(partial(self.publish_runs, slot))
             for consumer_index in range(options.consumers):
                 publisher_index = (machine.index + 1 + 3 * consumer_index) % machine.client_count
-                uses_mount = mount_directory and (slot * options.consumers + consumer_index) % options.mount_every == 1
+                consumer_slot = slot * options.consumers + consumer_index
+                uses_mount = mount_directory and (consumer_slot - 1) % options.mount_every == 0
                 tasks.append(partial(self.consume_runs, publisher_index, slot, mount_directory if uses_mount else None))
         for slot, (run_path, state) in enumerate(sorted(read_run_states(machine.output_directory).items())):
             label = run_path.split("/")[-1].rsplit("-", 1)[0]

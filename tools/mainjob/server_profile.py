@@ -16,9 +16,9 @@ def request_path(machine: Machine, path: str) -> bytes:
         re.findall(r"""(?:access|secret)_key = ["'](.*)["']""", machine.admin_config_path.read_text())
     )
     url = f"https://{machine.host}:{machine.layout['servers'][machine.host][0]['http_port']}{path}"
-    command = ["curl", "--silent", "--noproxy", "*", "--max-time", "120", "--user", credentials, url]
+    command = ["curl", "--silent", "--noproxy", "*", "--max-time", "120", "--config", "-", url]
     command += ["--cacert", str(machine.admin_config_path.parent / "ca.pem")]
-    return subprocess.run(command, capture_output=True, check=False).stdout
+    return subprocess.run(command, input=f'user = "{credentials}"'.encode(), capture_output=True, check=False).stdout
 
 
 def save_profile(machine: Machine, label: str, profile_seconds: int) -> None:
