@@ -25,6 +25,11 @@ const (
 	outlierDelayFactor = 4
 	// It becomes degraded after outlierCheckCount consecutive checks, in which peers can report a congestion.
 	outlierCheckCount = 4
+	// The peers count as busy for busyPeerRetention after one that is not degraded has reported over minOutlierDelay.
+	// The longest queue of a saturated cluster moves between its servers, and a handover would only move it again.
+	// So beside busy peers it takes busyOutlierCheckCount consecutive checks.
+	busyPeerRetention     = 15 * time.Second
+	busyOutlierCheckCount = 60
 	// At most one in serversPerDegradedServer of a server and its peers becomes degraded: the others take its load.
 	serversPerDegradedServer = 3
 	// It stays degraded until it has been no outlier for its recovery period, which doubles with each recurrence
@@ -44,6 +49,8 @@ type degradationDetector struct {
 	recoveryPeriod          time.Duration
 	// recoveryTime is when the present or the last degradation ends.
 	recoveryTime time.Time
+	// busyPeerTime is that of the last check at which a peer was busy.
+	busyPeerTime time.Time
 }
 
 // checkLinks must be called once per linkCheckInterval.
@@ -53,11 +60,14 @@ func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *
 	for _, link := range links {
 		persistentDelays = append(persistentDelays, link.PersistentDelay)
 		peakDelays = append(peakDelays, link.PeakDelay)
+		peerDelay := time.Duration(link.PeerHealth.GetPeakDelayUs()) * time.Microsecond
 		if link.PeerHealth != nil {
-			peerDelays = append(peerDelays, time.Duration(link.PeerHealth.PeakDelayUs)*time.Microsecond)
+			peerDelays = append(peerDelays, peerDelay)
 		}
 		if link.PeerHealth.GetIsDegraded() {
 			degradedPeerCount++
+		} else if peerDelay > minOutlierDelay {
+			d.busyPeerTime = now
 		}
 	}
 	slices.Sort(peerDelays)
@@ -70,12 +80,20 @@ func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *
 		d.consecutiveOutlierCount = 0
 	}
 	isWithinLimit := serversPerDegradedServer*(degradedPeerCount+1) <= len(links)+1
-	if (d.consecutiveOutlierCount >= outlierCheckCount) && (d.isDegraded || isWithinLimit) {
+	if (d.consecutiveOutlierCount >= d.getRequiredCheckCount(now)) && (d.isDegraded || isWithinLimit) {
 		d.extendDegradation(now)
 	}
 	d.isDegraded = now.Before(d.recoveryTime)
 	peakDelay := computeLowerMedian(peakDelays)
 	return &protocol.LinkHealth{PeakDelayUs: uint64(peakDelay.Microseconds()), IsDegraded: d.isDegraded}
+}
+
+// getRequiredCheckCount returns the consecutiveOutlierCount that starts or extends a degradation.
+func (d *degradationDetector) getRequiredCheckCount(now time.Time) int {
+	if d.isDegraded || d.isRefusingReads || (now.Sub(d.busyPeerTime) >= busyPeerRetention) {
+		return outlierCheckCount
+	}
+	return busyOutlierCheckCount
 }
 
 // computeLowerMedian sorts delays, and returns 0 if there is none.

@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,13 +28,7 @@ func (f *fixture) listDegradedNodes() (names []string) {
 }
 
 // delayRaftLinks makes node degraded.
-func (f *fixture) delayRaftLinks(node *simcluster.Node) {
-	for _, peer := range f.listMetadataNodes() {
-		if peer != node {
-			f.Network.SetDelay(node.Config.Name, peer.Config.Name, 40*time.Millisecond)
-		}
-	}
-}
+func (f *fixture) delayRaftLinks(node *simcluster.Node) { f.setRaftDelay(node, 40*time.Millisecond) }
 
 func delayLogSyncs(node *simcluster.Node, delay time.Duration) {
 	node.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
@@ -147,4 +142,44 @@ func TestOnlyPersistentOutlierIsDegraded(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (f *fixture) countElections() (electionCount int) {
+	for _, server := range f.listMetadataNodes() {
+		electionCount += int(f.readMetric(server, "cpstore_raft_elections_won_total"))
+	}
+	return electionCount
+}
+
+// setRaftDelay delays the packets that node sends to the other metadata servers.
+func (f *fixture) setRaftDelay(node *simcluster.Node, delay time.Duration) {
+	for _, peer := range f.listMetadataNodes() {
+		if peer != node {
+			f.Network.SetDelay(node.Config.Name, peer.Config.Name, delay)
+		}
+	}
+}
+
+func TestBusyServersHandOverOnlyForLastingDelay(t *testing.T) {
+	const busyDelay, outlierDelay = 12 * time.Millisecond, 140 * time.Millisecond
+	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 6, 48 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.waitForPreferredLeaders()
+		nodes := f.listMetadataNodes()
+		for _, node := range nodes {
+			f.setRaftDelay(node, busyDelay)
+		}
+		time.Sleep(2 * time.Second)
+		initialElectionCount := f.countElections()
+		for _, node := range slices.Concat(nodes, nodes) {
+			f.setRaftDelay(node, outlierDelay)
+			time.Sleep(3 * time.Second)
+			f.setRaftDelay(node, busyDelay)
+		}
+		require.Equal(t, initialElectionCount, f.countElections())
+
+		f.setRaftDelay(nodes[0], outlierDelay)
+		f.waitForLedCount(nodes[0], 10*time.Second, func(count float64) bool { return count == 0 })
+		require.Equal(t, []string{nodes[0].Config.Name}, f.listDegradedNodes())
+	})
 }

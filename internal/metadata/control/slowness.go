@@ -13,6 +13,9 @@ const (
 	slowDelayFactor = 4
 	// A server is slow once it was delayed in slowScore more of the recent observations than it was not.
 	slowScore = 4
+	// busySlowScore applies instead while the median exceeds minSlowDelay. The longest queue of a saturated cluster
+	// moves between its servers, and a mark would only move it again.
+	busySlowScore = 12
 	// It stays slow until it has not been delayed for its recovery period. Its own load may have been the cause, so the
 	// period doubles if it becomes slow again within maxRecoveryPeriod.
 	minRecoveryPeriod = 30 * time.Second
@@ -52,7 +55,8 @@ func (t *slownessTracker) observeSlowNodes(
 	hasMissedSamples := now.Sub(t.updatedAt) > maxObservationGap
 	t.updatedAt = now
 	t.slowNodeIDs = map[protocol.NodeID]bool{}
-	maxDelay := max(minSlowDelay, slowDelayFactor*computeMedianDelay(observed))
+	medianDelay := computeMedianDelay(observed)
+	maxDelay := max(minSlowDelay, slowDelayFactor*medianDelay)
 	for _, node := range nodes {
 		if node.Role != protocol.Role_ROLE_METADATA {
 			continue
@@ -64,7 +68,11 @@ func (t *slownessTracker) observeSlowNodes(
 			t.records[node.Id].delayedAt = now
 		}
 		isDelayed := getReplicationDelay(observed.nodes[node.Id]) > maxDelay
-		t.slowNodeIDs[node.Id] = t.records[node.Id].addSample(node.IsSlow, isDelayed, now)
+		maxScore := slowScore
+		if (medianDelay > minSlowDelay) && !node.IsSlow {
+			maxScore = busySlowScore
+		}
+		t.slowNodeIDs[node.Id] = t.records[node.Id].addSample(node.IsSlow, isDelayed, maxScore, now)
 	}
 	return t.slowNodeIDs
 }
@@ -83,7 +91,7 @@ func computeMedianDelay(observed *observation) time.Duration {
 	return delays[(len(delays)-1)/2]
 }
 
-func (r *slownessRecord) addSample(isMarked, isDelayed bool, now time.Time) (isSlow bool) {
+func (r *slownessRecord) addSample(isMarked, isDelayed bool, maxScore int, now time.Time) (isSlow bool) {
 	if isMarked && !r.isMarked {
 		r.recoveryPeriod = min(2*r.recoveryPeriod, maxRecoveryPeriod)
 		if now.Sub(r.markedAt) > maxRecoveryPeriod {
@@ -95,15 +103,15 @@ func (r *slownessRecord) addSample(isMarked, isDelayed bool, now time.Time) (isS
 		r.markedAt = now
 	}
 	if isDelayed {
-		r.score = min(r.score+1, slowScore)
+		r.score = min(r.score+1, maxScore)
 	} else {
-		r.score = max(r.score-1, 0)
+		r.score = max(min(r.score, maxScore)-1, 0)
 	}
 	// One delayed sample does not restart the recovery period.
 	if r.score > 1 {
 		r.delayedAt = now
 	}
-	return r.score == slowScore || (isMarked && now.Sub(r.delayedAt) < r.recoveryPeriod)
+	return r.score == maxScore || (isMarked && now.Sub(r.delayedAt) < r.recoveryPeriod)
 }
 
 // markSlowNodes keeps the marks of slowNodeIDs, and adds as many as the limit allows.
