@@ -28,10 +28,11 @@ func (s *Subset) ReplaceFragment(fragmentIndex int) *Subset {
 
 // PreferSubset returns a picker that draws with the seeds of subset, or p if that is nil. Call it after PreferClass.
 func (p *Picker) PreferSubset(subset *Subset) *Picker {
-	if subset == nil {
+	if (p == nil) || (subset == nil) {
 		return p
 	}
 	seeded := *p
+	seeded.spillPicker = p.spillPicker.PreferSubset(subset)
 	seeded.subset = subset
 	return &seeded
 }

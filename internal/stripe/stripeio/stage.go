@@ -38,7 +38,9 @@ type staging struct {
 	missingCount int
 	hedgeCount   int
 	// class is preferred for the remaining writes.
-	class       protocol.DiskClass
+	class protocol.DiskClass
+	// subset, unless nil, also seeds the replacements and hedges, so that those of many stripes share connections.
+	subset      *placement.Subset
 	clientKeyID string
 	isPlaintext bool
 
@@ -222,9 +224,9 @@ func (s *staging) avoidClassOf(fullDiskID protocol.DiskID) {
 func (s *staging) startUnassigned() error {
 	pickers := s.transfer.getPickers()
 	if len(s.calls) == 0 {
-		subset := s.transfer.writeSubset.takeSubset(pickers.serverCount, len(s.fragments), len(s.fragments[0]))
-		picker := pickers.primary.PreferClass(s.class).AvoidZones(s.zones.listZonesAvoidedByWrites())
-		diskIDs, _ := picker.PreferSubset(subset).Pick(len(s.fragments), nil,
+		s.subset = s.transfer.writeSubset.takeSubset(pickers.serverCount, len(s.fragments), len(s.fragments[0]))
+		picker := s.configurePicker(pickers.primary, s.zones.listZonesAvoidedByWrites())
+		diskIDs, _ := picker.Pick(len(s.fragments), nil,
 			func(diskID protocol.DiskID) bool {
 				return s.transfer.getHealth(pickers.view, s.tracker, diskID) == down
 			})
@@ -250,6 +252,10 @@ func (s *staging) startUnassigned() error {
 		s.startWrite(pickers, index, diskID)
 	}
 	return nil
+}
+
+func (s *staging) configurePicker(picker *placement.Picker, avoidedZones []string) *placement.Picker {
+	return picker.PreferClass(s.class).AvoidZones(avoidedZones).PreferSubset(s.subset)
 }
 
 func (s *staging) scheduleRetry(cause error) error {
@@ -286,7 +292,7 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 		if allowedHealth == down {
 			picker = pickers.getFallback()
 		}
-		picker = picker.PreferClass(s.class).AvoidZones(avoidances[0].zones)
+		picker = s.configurePicker(picker, avoidances[0].zones)
 		diskIDs, err := picker.Pick(1, keptDiskIDs, func(diskID protocol.DiskID) bool {
 			isInSilentRack := slices.Contains(avoidances[0].racks, pickers.view.NodeByDisk(diskID).Rack)
 			return isInSilentRack || !s.isUsable(pickers, diskID, allowedHealth)
@@ -329,7 +335,7 @@ func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []prot
 			continue
 		}
 		otherDiskIDs := slices.Concat(keptDiskIDs, diskIDs[:index], diskIDs[index+1:])
-		picker := pickers.primary.PreferClass(s.class).AvoidZones(s.zones.listZonesAvoidedByWrites())
+		picker := s.configurePicker(pickers.primary, s.zones.listZonesAvoidedByWrites())
 		diskIDs[index] = picker.PickSubstitute(diskID, otherDiskIDs, isExcluded)
 	}
 }

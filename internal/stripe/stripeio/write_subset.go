@@ -1,7 +1,8 @@
 package stripeio
 
-// A connection costs more processor time than a small put. So a client that writes little keeps using the same few
-// servers, and replaces them slowly. A busy client uses all of them. See journal/new-clients.md.
+// A connection costs as much processor time as about 200 KB of fragments. So a client keeps writing to the same
+// servers, and replaces each one after maxBytesPerServer: the number of its connections follows the bytes that it
+// writes, not the size of the cluster. See journal/connections-by-size.md.
 
 import (
 	"sync"
@@ -9,47 +10,56 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
-	// These bound the data that one client concentrates on its subset, which would otherwise unbalance nearly empty
-	// disks. The stripes above them go to random servers.
+	// maxBytesPerServer trades handshakes for balance: the relative deviation of the servers' loads is about
+	// sqrt(maxBytesPerServer / mean load).
+	maxBytesPerServer = 2 << 20
+	// minChargedBytes stands for the cost of a request with a smaller fragment.
+	minChargedBytes = 32 << 10
+	// A client that exceeds this rate, after a burst of subsetStripesPerServer times the number of servers, amortizes
+	// a connection to every server. Its further stripes go to random servers.
 	subsetStripesPerSecond = 0.25
-	subsetStripeBurst      = 8
-	// One fragment's server is replaced after each stripesPerRotation stripes.
-	stripesPerRotation = 4
+	subsetStripesPerServer = 2
 )
 
-// writeSubset rotates the servers to which a client writes its small stripes.
+// writeSubset rotates the servers to which a client writes.
 type writeSubset struct {
+	mutex sync.Mutex
+	// limiter is nil before the first stripe.
 	limiter *rate.Limiter
-
-	mutex       sync.Mutex
-	current     *placement.Subset
-	stripeCount int
+	current *placement.Subset
+	// chargedBytes[i] counts the fragments of index i since its seed was replaced.
+	// Invariant: chargedBytes[i] < maxBytesPerServer.
+	chargedBytes [protocol.MaxStripeFragments]int
 }
 
-func newWriteSubset() *writeSubset {
-	return &writeSubset{
-		limiter: rate.NewLimiter(subsetStripesPerSecond, subsetStripeBurst), current: placement.NewSubset(),
-	}
-}
+func newWriteSubset() *writeSubset { return &writeSubset{current: placement.NewSubset()} }
 
 // takeSubset returns the subset for one stripe, or nil if the stripe should go to random servers. A client connects to
 // all of a few servers anyway.
 func (w *writeSubset) takeSubset(serverCount, fragmentCount, fragmentBytes int) *placement.Subset {
-	if (serverCount <= maxPreconnectedServers) || (fragmentBytes > bulkBytes) {
+	if serverCount <= maxPreconnectedServers {
 		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.limiter == nil {
+		w.limiter = rate.NewLimiter(subsetStripesPerSecond, subsetStripesPerServer*serverCount)
 	}
 	isAllowed := w.limiter.Allow()
 	if !isAllowed {
 		return nil
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.stripeCount++
-	if w.stripeCount%stripesPerRotation == 0 {
-		w.current = w.current.ReplaceFragment((w.stripeCount / stripesPerRotation) % fragmentCount)
+	subset := w.current
+	for index := range fragmentCount {
+		w.chargedBytes[index] += max(fragmentBytes, minChargedBytes)
+		if w.chargedBytes[index] >= maxBytesPerServer {
+			w.chargedBytes[index] = 0
+			w.current = w.current.ReplaceFragment(index)
+		}
 	}
-	return w.current
+	return subset
 }
