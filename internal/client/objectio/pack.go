@@ -146,6 +146,8 @@ type Pack struct {
 	// Target has the key of the first member.
 	Target Target
 	data   *buffer.Buffer
+	// onStaged, if set, follows each successful staging of data.
+	onStaged func()
 }
 
 // Release frees the content. The members stay valid.
@@ -227,7 +229,11 @@ func (c *Client) StagePackContent(ctx context.Context, pack *Pack) (*protocol.St
 	if spanCount == 0 {
 		return nil, nil
 	}
-	return c.StagePack(ctx, pack.Target, pack.data.Bytes, spanCount)
+	stripe, err := c.StagePack(ctx, pack.Target, pack.data.Bytes, spanCount)
+	if (err == nil) && (pack.onStaged != nil) {
+		pack.onStaged()
+	}
+	return stripe, err
 }
 
 // PutPack is Put for each member of pack, under one write ID. After an error there are no results.

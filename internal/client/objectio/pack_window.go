@@ -3,8 +3,11 @@ package objectio
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
 )
 
 const (
@@ -12,10 +15,8 @@ const (
 	minPackWindowBytes = 1 << 20
 	// memberWeightBytes stands for the part of a request that describes a member.
 	memberWeightBytes = 256
-	// A pack adds its weight to the limit once for each time that its duration fits into targetRoundDuration,
-	// at least once and at most maxPackWindowGrowth times. So a fast link reaches full packs in two rounds.
-	targetRoundDuration = maxPromptStripeDuration / 8
-	maxPackWindowGrowth = 8
+	// A window grows faster while it holds less than the link delivers in targetRoundDuration.
+	targetRoundDuration = 2 * time.Second
 )
 
 // PackWindow bounds the bytes of the packs that one caller has in flight, and so their size. On a slow link, full
@@ -25,8 +26,16 @@ type PackWindow struct {
 	mutex sync.Mutex
 	// The limit is minPackWindowBytes + extraBytes.
 	extraBytes, inFlightBytes int
-	// released, unless nil, is closed at the end of the next pack.
-	released chan struct{}
+	meter                     admission.DeliveryMeter
+	// waiters is in order of arrival. It is empty while the first one would fit.
+	waiters []*packWaiter
+}
+
+// packWaiter is a call of acquireEntries. Its entryCount and weight are valid once admitted is closed.
+type packWaiter struct {
+	entries            []PackEntry
+	entryCount, weight int
+	admitted           chan struct{}
 }
 
 // PutPlan builds and puts the objects of plan, as one pack if the window allows that. It passes the entries and the
@@ -43,6 +52,8 @@ func (w *PackWindow) sendPlan(
 	ctx context.Context, client *Client, plan PackPlan, maxMemberCount int, read MemberReader,
 	send func(context.Context, *Pack) ([]MemberResult, error), consume func([]PackEntry, []MemberResult) error,
 ) error {
+	// A pack that waited for the stripes of large files would count as slow.
+	ctx = withoutTransferWindow(ctx)
 	for remaining := plan.Entries; len(remaining) > 0; remaining = remaining[len(plan.Entries):] {
 		plan.Entries = remaining
 		if maxMemberCount > 0 {
@@ -59,6 +70,12 @@ func (w *PackWindow) sendPlan(
 		startTime := time.Now()
 		var results []MemberResult
 		if err == nil {
+			// The spans no longer use the link while their log entry is pending.
+			pack.onStaged = sync.OnceFunc(func() {
+				spanBytes := min(len(pack.data.Bytes), weight)
+				weight -= spanBytes
+				w.releaseWeight(spanBytes, time.Since(startTime))
+			})
 			results, err = send(ctx, pack)
 			pack.Release()
 		}
@@ -78,28 +95,52 @@ func (w *PackWindow) sendPlan(
 	return nil
 }
 
+// RunTransfer calls transfer, which sends one object of sizeBytes, once the window has room for it.
+func (w *PackWindow) RunTransfer(ctx context.Context, sizeBytes int, transfer func(context.Context) error) error {
+	_, weight, err := w.acquireEntries(ctx, []PackEntry{{Size: sizeBytes}})
+	if err != nil {
+		return ConvertError(ctx, err, ErrUnavailable)
+	}
+	startTime := time.Now()
+	err = transfer(withoutTransferWindow(ctx))
+	w.releaseWeight(weight, time.Since(startTime))
+	return err
+}
+
 // acquireEntries waits until the window has room for a pack of the first entryCount entries, which is at least 1.
 func (w *PackWindow) acquireEntries(ctx context.Context, entries []PackEntry) (entryCount, weight int, _ error) {
-	for ctx.Err() == nil {
-		w.mutex.Lock()
-		limitBytes := minPackWindowBytes + w.extraBytes
-		entryCount, weight = cutEntries(entries, limitBytes/2)
-		if (w.inFlightBytes == 0) || (w.inFlightBytes+weight <= limitBytes) {
-			w.inFlightBytes += weight
-			w.mutex.Unlock()
-			return entryCount, weight, nil
-		}
-		if w.released == nil {
-			w.released = make(chan struct{})
-		}
-		released := w.released
-		w.mutex.Unlock()
-		select {
-		case <-released:
-		case <-ctx.Done():
-		}
+	waiter := &packWaiter{entries: entries, admitted: make(chan struct{})}
+	w.mutex.Lock()
+	w.waiters = append(w.waiters, waiter)
+	w.admitWaitersLocked()
+	w.mutex.Unlock()
+	select {
+	case <-waiter.admitted:
+	case <-ctx.Done():
 	}
+	if ctx.Err() == nil {
+		return waiter.entryCount, waiter.weight, nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.waiters = slices.DeleteFunc(w.waiters, func(other *packWaiter) bool { return other == waiter })
+	w.inFlightBytes -= waiter.weight
+	w.admitWaitersLocked()
 	return 0, 0, ctx.Err()
+}
+
+func (w *PackWindow) admitWaitersLocked() {
+	limitBytes := minPackWindowBytes + w.extraBytes
+	for ; len(w.waiters) > 0; w.waiters = w.waiters[1:] {
+		first := w.waiters[0]
+		entryCount, weight := cutEntries(first.entries, limitBytes/2)
+		if (w.inFlightBytes > 0) && (w.inFlightBytes+weight > limitBytes) {
+			return
+		}
+		w.inFlightBytes += weight
+		first.entryCount, first.weight = entryCount, weight
+		close(first.admitted)
+	}
 }
 
 // cutEntries returns the first entries that weigh about maxWeight at most. It leaves no small remainder.
@@ -116,16 +157,15 @@ func cutEntries(entries []PackEntry, maxWeight int) (entryCount, weight int) {
 func (w *PackWindow) releaseWeight(weight int, duration time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	limitBytes := minPackWindowBytes + w.extraBytes
+	growthBytes := w.meter.RecordDelivery(int64(weight), int64(limitBytes), duration, targetRoundDuration)
 	switch {
 	case duration >= maxPromptStripeDuration:
 		w.extraBytes -= min(weight, w.extraBytes)
 	case w.extraBytes < 4*w.inFlightBytes:
 		// Only a limit that is in use grows, so that it can shrink within a few rounds.
-		w.extraBytes += weight * int(min(max(targetRoundDuration/max(duration, 1), 1), maxPackWindowGrowth))
+		w.extraBytes += int(growthBytes)
 	}
 	w.inFlightBytes -= weight
-	if w.released != nil {
-		close(w.released)
-		w.released = nil
-	}
+	w.admitWaitersLocked()
 }

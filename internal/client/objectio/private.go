@@ -65,6 +65,9 @@ func NewCompleteListOptions(prefix string) ListOptions {
 // SetResumable selects a resumable upload for the first attempt. It requires Size and a source that can seek.
 func SetResumable(options *PutOptions, isResumable bool) { options.isResumable = isResumable }
 
+// SkipProbe omits the lookup that precedes the staging of a conditional put, for a caller that has made its own.
+func SkipProbe(options *PutOptions) { options.skipsProbe = true }
+
 // NewObservedObject converts the entry of a current version.
 func NewObservedObject(entry ListEntry) runfence.Object {
 	return runfence.Object{Key: entry.Key, Version: entry.Version, RenewalIndex: entry.renewalIndex, Size: entry.Size}

@@ -34,7 +34,7 @@ type stagingSwap struct {
 func (s *StagedObject) probeAndStage(ctx context.Context, data []byte, spanCount int) (err error) {
 	s.client.router.PreconnectLeader(s.client.GetShardID(s.target))
 	condition := s.options.Condition
-	if s.mayProbe && (condition != Condition{}) && (s.size >= MinProbedBytes) {
+	if s.mayProbe && !s.options.skipsProbe && (condition != Condition{}) && (s.size >= MinProbedBytes) {
 		err = s.probeCondition(ctx)
 	}
 	isSwap := s.mayProbe && (condition.IfAbsent || (condition.IfVersion != 0) || (condition.IfETag != ""))

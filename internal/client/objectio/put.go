@@ -48,6 +48,8 @@ type PutOptions struct {
 
 	// isResumable selects a resumableUpload for the first attempt. It requires Size and a source that can seek.
 	isResumable bool
+	// skipsProbe is set by SkipProbe.
+	skipsProbe bool
 	// mirrorStamp replaces the entry MirrorStampName of SystemMetadata.
 	mirrorStamp string
 }

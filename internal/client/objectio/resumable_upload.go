@@ -135,8 +135,10 @@ func (u *resumableUpload) stageParts(parent context.Context, source io.Reader) e
 	}
 	renewer := u.client.newPartPipeline(u.target, u.uploadID, reader, u.options.Progress)
 	u.pipeline = renewer
-	// The upload may be about to expire.
-	err = renewer.renewPart(parent)
+	if len(u.storedParts) > 0 {
+		// The interrupted upload may be about to expire.
+		err = renewer.renewPart(parent)
+	}
 	if err != nil {
 		return err
 	}

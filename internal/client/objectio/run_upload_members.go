@@ -1,6 +1,7 @@
 package objectio
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,9 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -143,21 +147,32 @@ func (u *RunUpload) MayDelete(ctx context.Context, key string) (bool, error) {
 // ForgetLostMembers precedes a commit, which checks no fragment. It forgets the members of each shard that has closed
 // the run upload, and those that have lost a stripe. Only RenewUntilDone may run beside it.
 func (u *RunUpload) ForgetLostMembers(ctx context.Context) error {
-	view, _, err := u.client.GetRecentView(ctx)
-	if err != nil {
+	var view *clustermap.View
+	var refresher errgroup.Group
+	refresher.Go(func() (err error) {
+		view, _, err = u.client.GetRecentView(ctx)
 		return err
-	}
+	})
 	// Unless a disk was lost, the IDs suffice. This key follows all that begin with the prefix and its slash.
-	afterKey := strings.TrimSuffix(u.target.Key, "/") + "0"
-	if view.MayHaveLostDiskSince(u.checkedView) {
-		afterKey = ""
+	err := u.forgetLostMembersAfter(ctx, strings.TrimSuffix(u.target.Key, "/")+"0")
+	err = cmp.Or(refresher.Wait(), err)
+	if (err == nil) && view.MayHaveLostDiskSince(u.checkedView) {
+		err = u.forgetLostMembersAfter(ctx, "")
 	}
+	if err == nil {
+		u.checkedView = view
+	}
+	return err
+}
+
+// forgetLostMembersAfter finds the closed shards, and the members after afterKey that have lost a stripe.
+func (u *RunUpload) forgetLostMembersAfter(ctx context.Context, afterKey string) error {
 	l := u.newMemberListing(u.listUsedShards(), afterKey, func(key string, listed stagedMember) {
 		if (listed.uploadID == nil) && (listed.content == Content{}) {
 			u.forgetMember(key)
 		}
 	})
-	err = l.listMembers(ctx)
+	err := l.listMembers(ctx)
 	if err != nil {
 		return err
 	}
@@ -166,6 +181,5 @@ func (u *RunUpload) ForgetLostMembers(ctx context.Context) error {
 	for _, shardID := range l.closedShardIDs {
 		u.ids[shardID] = 0
 	}
-	u.checkedView = view
 	return nil
 }

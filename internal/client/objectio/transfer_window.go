@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
 )
 
 // minWindowBytes is one full stripe of the default layout.
@@ -21,6 +23,7 @@ type transferWindow struct {
 	mutex sync.Mutex
 	// Invariant: limitBytes >= max(minWindowBytes, inFlightBytes).
 	limitBytes, inFlightBytes int64
+	meter                     admission.DeliveryMeter
 }
 
 type transferWindowKey struct{}
@@ -30,6 +33,11 @@ func WithTransferWindow(ctx context.Context) context.Context {
 	window := &transferWindow{available: semaphore.NewWeighted(math.MaxInt64), limitBytes: minWindowBytes}
 	window.available.TryAcquire(math.MaxInt64 - minWindowBytes)
 	return context.WithValue(ctx, transferWindowKey{}, window)
+}
+
+// withoutTransferWindow is for transfers that have a window of their own.
+func withoutTransferWindow(ctx context.Context) context.Context {
+	return context.WithValue(ctx, transferWindowKey{}, nil)
 }
 
 // runInWindow calls transfer once the window of ctx, if any, has room for byteCount. That wait has no timeout.
@@ -55,13 +63,14 @@ func runInWindow[T any](ctx context.Context, byteCount int, transfer func() (T, 
 func (w *transferWindow) endTransfer(weight int64, duration time.Duration, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	growthBytes := w.meter.RecordDelivery(weight, w.limitBytes, duration, targetRoundDuration)
 	var changeBytes int64
 	switch {
 	case duration >= maxPromptStripeDuration:
 		changeBytes = -min(weight, w.limitBytes-minWindowBytes)
 	case (err == nil) && (w.limitBytes < w.inFlightBytes*2+minWindowBytes):
 		// Only a limit that is in use grows, so that it can shrink within a few rounds.
-		changeBytes = weight
+		changeBytes = growthBytes
 	}
 	w.limitBytes += changeBytes
 	w.inFlightBytes -= weight

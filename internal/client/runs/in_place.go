@@ -168,12 +168,12 @@ func (p *inPlacePublication) commitRun(ctx context.Context) (RunInfo, error) {
 		return p.confirmRun(ctx, run)
 	}
 	createRun := func(condition objectio.Condition) error {
-		err := publisher.waitForOverlappingRuns(ctx)
+		_, err := publisher.waitForOverlappingRuns(ctx)
 		if err == nil {
 			err = p.protectObjects(ctx)
 		}
 		if err == nil {
-			run, err = publisher.commitManifest(ctx, condition, func() error { return nil })
+			run, err = publisher.commitManifest(ctx, condition, skipCheck)
 		}
 		return err
 	}

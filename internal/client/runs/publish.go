@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
@@ -68,6 +69,9 @@ type publication struct {
 	// writtenVersions corresponds to the states of scan. It holds the version that was written since the latest intent,
 	// and so needs no renewal, or 0.
 	writtenVersions []atomic.Uint64
+	// hasUnusedKeys is set if no file's key had an object or a tombstone under the claim. Each write still requires
+	// an absent key, so this only saves lookups.
+	hasUnusedKeys bool
 	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
@@ -165,6 +169,14 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	p.writtenVersions = make([]atomic.Uint64, len(p.scan.states))
 	p.conflicts = nil
 	p.hasLostRace = false
+	isStored := p.isStored
+	waitForEnclosingCheck, cancelEnclosingCheck := startStep(ctx, func(ctx context.Context) error {
+		if isStored {
+			return nil
+		}
+		return p.checkEnclosingIntents(ctx)
+	})
+	defer cancelEnclosingCheck()
 	run, err := p.readPublishedRun(ctx)
 	p.resetRecoveryView(ctx)
 	switch {
@@ -188,13 +200,34 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	if !p.isStored {
 		p.scan.resetFiles()
 		// An enclosing publisher waits for the intent of the prefix, so a try must not open or prolong that.
-		err = p.checkEnclosingIntents(ctx)
+		err = waitForEnclosingCheck()
 		if err != nil {
 			return RunInfo{}, err
 		}
 	}
-	create := func(condition objectio.Condition) (err error) {
-		run, err = p.createRun(ctx, condition)
+	return p.claimAndCreateRun(ctx)
+}
+
+// startStep runs step beside its caller, who must call cancel. Both functions return after step has ended.
+func startStep(ctx context.Context, step func(context.Context) error) (wait func() error, cancel func()) {
+	ctx, cancelContext := context.WithCancel(ctx)
+	var group errgroup.Group
+	group.Go(func() error { return step(ctx) })
+	return group.Wait, func() {
+		cancelContext()
+		_ = group.Wait()
+	}
+}
+
+// claimAndCreateRun continues commitRun for a prefix without a manifest.
+func (p *publication) claimAndCreateRun(ctx context.Context) (run RunInfo, err error) {
+	waitForStager, cancelStager := startStep(ctx, p.openStagerIfFinal)
+	defer cancelStager()
+	create := func(condition objectio.Condition) error {
+		err := waitForStager()
+		if err == nil {
+			run, err = p.createRun(ctx, condition)
+		}
 		return err
 	}
 	key := joinKey(p.prefix, ManifestName)
@@ -232,25 +265,34 @@ func (p *publication) createRun(ctx context.Context, condition objectio.Conditio
 		}
 		p.isStored = true
 	}
-	err := p.commitStagedFiles(ctx)
-	if err == nil {
-		err = p.protectFiles(ctx)
-	}
+	committedCount, err := p.commitStagedFiles(ctx)
 	if err != nil {
 		return RunInfo{}, err
 	}
-	return p.commitVerifiedManifest(ctx, condition)
+	// A lookup directly after the commits of all files would repeat their results.
+	if committedCount == len(p.manifest.Files) {
+		return p.commitVerifiedManifest(ctx, condition, skipCheck)
+	}
+	if p.areAllFilesWritten() {
+		waitForLookups, cancelLookups := startStep(ctx, p.checkVersionsAreCurrent)
+		run, err := p.commitVerifiedManifest(ctx, condition, waitForLookups)
+		cancelLookups()
+		if !errors.Is(err, errVersionReplaced) {
+			return run, err
+		}
+	}
+	err = p.protectFiles(ctx)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	return p.commitVerifiedManifest(ctx, condition, skipCheck)
 }
 
 // storeFiles completes p.manifest, or finds conflicts.
 func (p *publication) storeFiles(ctx context.Context) error {
-	err := p.waitForOverlappingRuns(ctx)
-	if err != nil {
-		return err
-	}
 	p.manifest = p.scan.manifest
 	p.isDirectoryVerified = false
-	err = p.openStagerIfFinal(ctx)
+	err := p.inspectPrefix(ctx)
 	if err != nil {
 		return err
 	}
@@ -258,6 +300,31 @@ func (p *publication) storeFiles(ctx context.Context) error {
 		return p.storeFinalFiles(ctx)
 	}
 	return p.storeFileList(ctx, p.manifest.Files, p.options.Progress)
+}
+
+// inspectPrefix is waitForOverlappingRuns. In the same round trip, it sets p.hasUnusedKeys and lists the staged files.
+func (p *publication) inspectPrefix(ctx context.Context) error {
+	var hasOverlap, hasUsedKey bool
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		hasOverlap, err = p.waitForOverlappingRuns(ctx)
+		return err
+	})
+	group.Go(func() (err error) {
+		hasUsedKey, err = p.hasUsedKey(ctx)
+		return err
+	})
+	if p.stager != nil {
+		group.Go(func() error {
+			return forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
+				return p.stager.upload.LoadMembers(ctx, p.listKeys(window))
+			})
+		})
+	}
+	err := group.Wait()
+	// An overlapping run may have stored its files after the lookups.
+	p.hasUnusedKeys = !hasUsedKey && !hasOverlap
+	return err
 }
 
 // confirmManifest renews an existing manifest, and rewrites it if it lacks the content type that a watch selects.
@@ -362,7 +429,7 @@ func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addByte
 		return p.findConflict(ctx, file)
 	}
 	// Under a new prefix, the lookups of small files would cost more than the uploads that they can save.
-	skipsLookup := file.Size < objectio.MinProbedBytes && !p.isResumed.Load()
+	skipsLookup := (p.hasUnusedKeys || (file.Size < objectio.MinProbedBytes)) && !p.isResumed.Load()
 	options := objectio.PutOptions{Progress: addBytes}
 	info, isUploaded, err := p.uploadIfAbsent(ctx, file, skipsLookup, options)
 	if err != nil {
@@ -473,6 +540,7 @@ func (p *publication) uploadIfAbsent(
 		}
 	}
 	options.IfAbsent = true
+	objectio.SkipProbe(&options)
 	for {
 		info, err = p.uploadFile(ctx, file, options)
 		if !isKeyOccupied(err) {

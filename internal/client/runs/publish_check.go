@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,12 +171,17 @@ func (p *publication) verifyContent(ctx context.Context, file *ManifestFile) err
 
 var errStaleAttributes = errors.New("a mode or a directory's time has changed since the first scan")
 
+func skipCheck() error { return nil }
+
 // commitVerifiedManifest is verifyDirectory and commitManifest. It stages the manifest during the former.
-func (p *publication) commitVerifiedManifest(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
+func (p *publication) commitVerifiedManifest(
+	ctx context.Context, condition objectio.Condition, waitForCheck func() error,
+) (RunInfo, error) {
 	if !p.isDirectoryVerified {
 		var verifier errgroup.Group
 		verifier.Go(func() error {
 			err := p.verifyDirectory(ctx)
+			err = cmp.Or(err, waitForCheck())
 			if (err == nil) && p.scan.hasStaleAttributes() {
 				return errStaleAttributes
 			}
@@ -187,5 +193,5 @@ func (p *publication) commitVerifiedManifest(ctx context.Context, condition obje
 		}
 		p.scan.updateAttributes()
 	}
-	return p.commitManifest(ctx, condition, func() error { return nil })
+	return p.commitManifest(ctx, condition, waitForCheck)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -96,33 +97,21 @@ func (p *publication) reportWait(prefix string) {
 	}
 }
 
-// checkEnclosingIntents fails with errEnclosingPrefixClaimed if an enclosing intent has files below the prefix.
-func (p *publication) checkEnclosingIntents(ctx context.Context) error {
+// listEnclosingFences returns the fences that find the enclosing intents with files below the prefix.
+func (p *publication) listEnclosingFences() (members []*protocol.FenceMember) {
 	prefix := joinKey(p.prefix, "")
 	for directory := range runfence.ListDirectories(prefix) {
-		if (directory == "") || (directory == prefix) {
-			continue
-		}
-		hasIntent, err := p.hasIntent(ctx, directory, prefix[len(directory):])
-		if err != nil {
-			return err
-		}
-		if hasIntent {
-			return errEnclosingPrefixClaimed
+		if (directory != "") && (directory != prefix) {
+			request := &protocol.FenceManifest{KeepsIntent: true, Subdirectory: prefix[len(directory):]}
+			members = append(members, &protocol.FenceMember{Key: directory + ManifestName, Fence: request})
 		}
 	}
-	return nil
+	return members
 }
 
-// waitForOverlappingRuns requires the open intent of the prefix.
-// It is checkEnclosingIntents, and then waits for the intents in the run's own directories.
-func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
-	err := p.checkEnclosingIntents(ctx)
-	if err != nil {
-		return err
-	}
+// listNestedFences returns the fences that find the intents in the run's own directories.
+func (p *publication) listNestedFences() (members []*protocol.FenceMember) {
 	prefix := joinKey(p.prefix, "")
-	var members []*protocol.FenceMember
 	previousKey := prefix
 	previousParent := ""
 	for _, file := range p.scan.manifest.Files {
@@ -140,10 +129,31 @@ func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 		}
 		previousKey = key
 	}
+	return members
+}
+
+// checkEnclosingIntents fails with errEnclosingPrefixClaimed if an enclosing intent has files below the prefix.
+func (p *publication) checkEnclosingIntents(ctx context.Context) error {
+	fences, err := p.client.objects.FenceBatch(ctx, p.bucket, p.listEnclosingFences())
+	if (err == nil) && slices.ContainsFunc(fences, p.isIntentActive) {
+		return errEnclosingPrefixClaimed
+	}
+	return err
+}
+
+// waitForOverlappingRuns requires the open intent of the prefix. It is checkEnclosingIntents, and also waits for the
+// intents in the run's own directories. hasOverlap is set if it has found any intent or manifest.
+func (p *publication) waitForOverlappingRuns(ctx context.Context) (hasOverlap bool, _ error) {
+	members := p.listEnclosingFences()
+	enclosingCount := len(members)
+	members = append(members, p.listNestedFences()...)
 	fences, err := p.client.objects.FenceBatch(ctx, p.bucket, members)
 	for index := 0; (err == nil) && (index < len(fences)); index++ {
+		hasOverlap = hasOverlap || fences[index].GetHasIntent() || (fences[index].GetVersion() != 0)
 		switch {
 		case !p.isIntentActive(fences[index]):
+		case index < enclosingCount:
+			err = errEnclosingPrefixClaimed
 		case p.isInPlace:
 			// The listing lacks either that run's manifest or its remaining files, whatever a wait would show.
 			err = errPrefixClaimed
@@ -151,7 +161,7 @@ func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 			err = p.waitForIntent(ctx, getManifestDirectory(members[index].Key))
 		}
 	}
-	return err
+	return hasOverlap, err
 }
 
 // isIntentActive also counts an idle claim in place, since its publisher may have stored only a part of its files.
@@ -162,8 +172,9 @@ func (p *publication) isIntentActive(fence *protocol.FenceResult) bool {
 // waitForIntent returns once the manifest of directory has no active intent.
 func (p *publication) waitForIntent(ctx context.Context, directory string) error {
 	for tryIndex := 0; ; tryIndex++ {
-		hasIntent, err := p.hasIntent(ctx, directory, "")
-		if !hasIntent {
+		request := &protocol.FenceManifest{KeepsIntent: true}
+		fence, err := p.client.proposeFence(ctx, p.bucket, directory+ManifestName, request)
+		if !p.isIntentActive(fence) {
 			return err
 		}
 		if tryIndex == 0 {
@@ -174,13 +185,6 @@ func (p *publication) waitForIntent(ctx context.Context, directory string) error
 			return fmt.Errorf("%w: wait for the publish to %q: %w", objectio.ErrUnavailable, directory, err)
 		}
 	}
-}
-
-// hasIntent reports whether the manifest of directory has an active intent with files below subdirectory.
-func (p *publication) hasIntent(ctx context.Context, directory, subdirectory string) (bool, error) {
-	request := &protocol.FenceManifest{KeepsIntent: true, Subdirectory: subdirectory}
-	fence, err := p.client.proposeFence(ctx, p.bucket, directory+ManifestName, request)
-	return p.isIntentActive(fence), err
 }
 
 // releaseClaim spares another source a wait. After an interruption, the claim times out instead.

@@ -35,6 +35,7 @@ func (p *publication) putManifest(
 	}
 	key := joinKey(p.prefix, ManifestName)
 	options := objectio.PutOptions{Condition: condition, Size: sizeBytes, IsImmutable: true, SystemMetadata: metadata}
+	objectio.SkipProbe(&options)
 	options.BeforeCommit = func(*objectio.StagedObject) error { return beforeCommit() }
 	return p.client.objects.Put(ctx, p.bucket, key, &manifestEncoder{manifest: *manifest}, options)
 }

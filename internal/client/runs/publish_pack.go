@@ -36,19 +36,33 @@ func (p *publication) storeFileList(ctx context.Context, files []ManifestFile, r
 
 func (u *uploader) storeWindow(ctx context.Context) error {
 	uploads, err := u.planUploads(ctx, u.files)
-	if err == nil {
+	if (err == nil) && !u.canSkipLookups() {
 		err = u.findStoredObjects(ctx, uploads)
 	}
 	if err != nil {
 		return err
 	}
-	getSize := func(next *upload) int64 { return next.size }
-	return forEachTransfer(ctx, uploads, getSize, u.options.Concurrency, func(ctx context.Context, next *upload) error {
-		if next.file != nil {
-			return u.progress.processFile(ctx, next.file, u.storeFile)
+	return u.forEachUpload(ctx, uploads, func(ctx context.Context, next *upload) error {
+		storeFile := func(ctx context.Context) error { return u.progress.processFile(ctx, next.file, u.storeFile) }
+		switch {
+		case next.file == nil:
+			return u.storePack(ctx, next.plan)
+		case len(next.plan.Entries) == 1:
+			return u.window.RunTransfer(ctx, int(next.size), storeFile)
 		}
-		return u.storePack(ctx, next.plan)
+		return storeFile(ctx)
 	})
+}
+
+// forEachUpload is forEachTransfer. process must pass each upload that has a plan through a PackWindow.
+func (p *publication) forEachUpload(
+	ctx context.Context, uploads []upload, process func(context.Context, *upload) error,
+) error {
+	produce := newLargestFirstProducer(uploads, func(next *upload) int64 { return next.size }, process)
+	if p.client.objects.SupportsPacks() {
+		return runWindowedTransfers(ctx, p.options.Concurrency, produce)
+	}
+	return runTransfers(ctx, p.options.Concurrency, produce)
 }
 
 // planUploads gives each PackEntry the index of its file.

@@ -18,7 +18,7 @@ const abortTimeout = 5 * time.Second
 
 // openStagerIfFinal sets p.stager if the caller could not delete a file that it has committed.
 func (p *publication) openStagerIfFinal(ctx context.Context) error {
-	if (p.stager != nil) || !p.client.objects.SupportsRunUploads() {
+	if (p.stager != nil) || p.isStored || !p.client.objects.SupportsRunUploads() {
 		return nil
 	}
 	upload, err := p.client.objects.OpenRunUpload(ctx, p.bucket, joinKey(p.prefix, ""))
@@ -66,12 +66,7 @@ func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, r
 	if s.scan != p.scan {
 		s.setScan(p.scan)
 	}
-	err := forEachWindow(files, func(window []ManifestFile) error {
-		return s.upload.LoadMembers(ctx, p.listKeys(window))
-	})
-	if err == nil {
-		err = s.stageFiles(ctx, files, report)
-	}
+	err := s.stageFiles(ctx, files, report)
 	if err != nil {
 		return err
 	}
@@ -109,15 +104,20 @@ func (p *publication) verifyStagedFiles(ctx context.Context) error {
 
 // commitStagedFiles may be repeated. It leaves to protectFiles each file whose member is lost or whose key is taken,
 // as by an earlier try, since that compares an object with its entry, and not with the local file.
-func (p *publication) commitStagedFiles(ctx context.Context) error {
+func (p *publication) commitStagedFiles(ctx context.Context) (committedCount int, err error) {
 	if !p.isDirectoryVerified {
-		return nil
+		return 0, nil
 	}
-	return forEachWindow(p.manifest.Files, func(window []ManifestFile) error { return p.commitMembers(ctx, window) })
+	err = forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
+		windowCount, err := p.commitMembers(ctx, window)
+		committedCount += windowCount
+		return err
+	})
+	return committedCount, err
 }
 
 // commitMembers sets the version of each staged file of window that it has committed.
-func (p *publication) commitMembers(ctx context.Context, window []ManifestFile) error {
+func (p *publication) commitMembers(ctx context.Context, window []ManifestFile) (committedCount int, _ error) {
 	var files []*ManifestFile
 	var commits []objectio.MemberCommit
 	for index, file := range window {
@@ -136,6 +136,7 @@ func (p *publication) commitMembers(ctx context.Context, window []ManifestFile) 
 		if result.Err != nil {
 			continue
 		}
+		committedCount++
 		file := files[index]
 		file.Version = result.Outcome.Version
 		p.recordWrittenVersion(file.Path, file.Version)
@@ -143,7 +144,7 @@ func (p *publication) commitMembers(ctx context.Context, window []ManifestFile) 
 			p.uploadedCount.Add(1)
 		}
 	}
-	return err
+	return committedCount, err
 }
 
 func (f ManifestFile) getContent() objectio.Content {

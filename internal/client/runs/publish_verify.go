@@ -2,6 +2,8 @@ package runs
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -24,6 +26,63 @@ func (p *publication) verifyRun(ctx context.Context) error {
 		return err
 	}
 	return p.verifyDirectory(ctx)
+}
+
+var errVersionReplaced = errors.New("the key of a file no longer has the version that this call has written")
+
+// areAllFilesWritten reports whether no file of p.manifest needs a renewal while its key has that version.
+func (p *publication) areAllFilesWritten() bool {
+	for index := range p.manifest.Files {
+		file := &p.manifest.Files[index]
+		if (file.Version == 0) || !p.isWrittenSinceIntent(file.Path, file.Version) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkVersionsAreCurrent fails with errVersionReplaced unless each key has the version of its entry.
+// Unlike protectFiles it changes no entry, so the manifest may be staged meanwhile.
+func (p *publication) checkVersionsAreCurrent(ctx context.Context) error {
+	isReplaced, err := p.findKeyState(ctx, false, func(file *ManifestFile, state objectio.KeyState) bool {
+		return (MatchFile(state.Info, *file) != FileMatches) || (state.Info.Version != file.Version)
+	})
+	if isReplaced {
+		return errVersionReplaced
+	}
+	return err
+}
+
+// hasUsedKey reports whether the key of any file has an object or a tombstone.
+func (p *publication) hasUsedKey(ctx context.Context) (bool, error) {
+	return p.findKeyState(ctx, p.isWriteOnce(), func(_ *ManifestFile, state objectio.KeyState) bool {
+		return (state.Info.Version != 0) || state.HasTombstone
+	})
+}
+
+// canSkipLookups reports whether each key is expected to be absent.
+func (p *publication) canSkipLookups() bool { return p.hasUnusedKeys && !p.isResumed.Load() }
+
+// findKeyState looks up the files of p.manifest until one satisfies match, which it calls concurrently.
+func (p *publication) findKeyState(
+	ctx context.Context, detectsTombstones bool, match func(*ManifestFile, objectio.KeyState) bool,
+) (bool, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isFound atomic.Bool
+	err := forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
+		visit := func(index int, state objectio.KeyState) {
+			if match(&window[index], state) {
+				isFound.Store(true)
+				cancel()
+			}
+		}
+		return p.client.objects.StatBatch(ctx, p.bucket, p.listKeys(window), detectsTombstones, visit)
+	})
+	if isFound.Load() {
+		return true, nil
+	}
+	return false, err
 }
 
 // protectFiles is ensureStored for each file of p.manifest.

@@ -47,6 +47,9 @@ type storedFile struct {
 // partitionFiles separates the files whose keys have a tombstone, and calls compareObject for those with an object.
 // Without a tombstone, otherFiles is p.manifest.Files itself.
 func (p *publication) partitionFiles(ctx context.Context) (deletedFiles, otherFiles []ManifestFile, err error) {
+	if p.canSkipLookups() {
+		return nil, p.manifest.Files, nil
+	}
 	var isDeleted []bool
 	err = forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
 		hasTombstone, err := p.compareFinalKeys(ctx, window)

@@ -130,12 +130,18 @@ func forEachTransfer[Item any](
 	parent context.Context, items []Item, getSize func(*Item) int64, concurrency int,
 	process func(context.Context, *Item) error,
 ) error {
+	return runTransfers(parent, concurrency, newLargestFirstProducer(items, getSize, process))
+}
+
+func newLargestFirstProducer[Item any](
+	items []Item, getSize func(*Item) int64, process func(context.Context, *Item) error,
+) transferProducer {
 	queue := make([]*Item, len(items))
 	for index := range items {
 		queue[index] = &items[index]
 	}
 	slices.SortStableFunc(queue, func(a, b *Item) int { return cmp.Compare(getSize(b), getSize(a)) })
-	return runTransfers(parent, concurrency, func(_ context.Context, submit transferSubmitter) error {
+	return func(_ context.Context, submit transferSubmitter) error {
 		for _, item := range queue {
 			err := submit(getSize(item), func(ctx context.Context) error { return process(ctx, item) })
 			if err != nil {
@@ -143,24 +149,34 @@ func forEachTransfer[Item any](
 			}
 		}
 		return nil
-	})
+	}
 }
 
 // transferSubmitter waits until a transfer of sizeBytes may start, and starts it. It is not safe for concurrent use.
 // It fails once the call of runTransfers has failed.
 type transferSubmitter func(sizeBytes int64, run func(context.Context) error) error
 
+type transferProducer func(context.Context, transferSubmitter) error
+
 // runTransfers runs the transfers that produce submits, and stops at the first error.
 // An explicit concurrency allows BaseTransferBytes for each one.
-func runTransfers(
-	parent context.Context, concurrency int, produce func(context.Context, transferSubmitter) error,
-) error {
+func runTransfers(parent context.Context, concurrency int, produce transferProducer) error {
+	return runWorkers(parent, concurrency, initialConcurrency, produce)
+}
+
+// runWindowedTransfers is runTransfers for a caller whose transfers below objectio.MaxMemberBytes all pass through a
+// objectio.PackWindow. That protects a slow link, so the default concurrency applies from the start.
+func runWindowedTransfers(parent context.Context, concurrency int, produce transferProducer) error {
+	return runWorkers(parent, concurrency, maxDefaultConcurrency, produce)
+}
+
+func runWorkers(parent context.Context, concurrency int, initialDefaultCount int64, produce transferProducer) error {
 	inFlightBytes := int64(min(concurrency, maxManifestEntryCount)) * objectio.BaseTransferBytes
 	var allowedWorkerCount atomic.Int64
 	allowedWorkerCount.Store(int64(min(concurrency, maxManifestEntryCount)))
 	if concurrency <= 0 {
 		concurrency = min(1+rpc.GetDescriptorLimit()/descriptorsPerFile, maxDefaultConcurrency)
-		allowedWorkerCount.Store(initialConcurrency)
+		allowedWorkerCount.Store(initialDefaultCount)
 		inFlightBytes = defaultInFlightBytes
 	}
 	budget := semaphore.NewWeighted(inFlightBytes)

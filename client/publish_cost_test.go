@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+// publishRoundTrip is long beside the waits for local timestamps. Nothing else takes simulated time.
+const publishRoundTrip = 100 * time.Millisecond
+
+// publishCost describes one Publish by a client with open connections.
+type publishCost struct {
+	requests []sentRequest
+	// The round trips are sequential ones, before the first fragment and in all.
+	preparationRoundTripCount, roundTripCount int
+}
+
+// measurePublish publishes 60 files in 20 directories, to a prefix with two enclosing ones.
+func (f *fixture) measurePublish(grant admin.Grant) publishCost {
+	files := fstest.MapFS{}
+	for index := range 60 {
+		files[fmt.Sprintf("cycle-%d/tile-%d", index/3, index)] = &fstest.MapFile{Data: testutil.GenerateBytes(5000)}
+	}
+	directory := writeRun(f.t, files)
+	store, recorder := f.newRecordedClient("publisher", grant)
+	for _, node := range f.ListNodes("") {
+		f.Network.SetDelay("publisher", node.Config.Name, publishRoundTrip)
+	}
+	_, err := store.Publish(f.ctx, directory, bucket, "site/sequencer/first", client.PublishOptions{})
+	require.NoError(f.t, err)
+	recorder.takeRequests()
+	_, err = store.Publish(f.ctx, directory, bucket, "site/sequencer/second", client.PublishOptions{})
+	require.NoError(f.t, err)
+	endTime := time.Now()
+	requests := recorder.takeRequests()
+	countRoundTripsUntil := func(endTime time.Time) int {
+		return int(endTime.Sub(findRequest(requests, "LOOKUP").sentAt) / publishRoundTrip)
+	}
+	f.requireDownload("site/sequencer/second", files)
+	return publishCost{
+		requests:                  requests,
+		preparationRoundTripCount: countRoundTripsUntil(findRequest(requests, "WRITE_FRAGMENT").sentAt),
+		roundTripCount:            countRoundTripsUntil(endTime),
+	}
+}
+
+func findRequest(requests []sentRequest, name string) sentRequest {
+	return requests[slices.IndexFunc(requests, func(request sentRequest) bool { return request.name == name })]
+}
+
+func useManyShards(options *simcluster.Options) { options.Settings.ShardCount = 32 }
+
+func TestRoundTripsOfAPublishWithAWriteGrant(t *testing.T) {
+	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
+		cost := f.measurePublish(admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true})
+		require.Equal(t, 3, cost.preparationRoundTripCount)
+		// The files and then the manifest are staged and committed.
+		require.Equal(t, 3+4, cost.roundTripCount)
+	})
+}
+
+func TestRoundTripsOfAPublishWithACreateGrant(t *testing.T) {
+	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
+		cost := f.measurePublish(admin.Grant{Bucket: bucket, CanRead: true, CanCreate: true})
+		require.Equal(t, 3, cost.preparationRoundTripCount)
+		// The files also become members, which are checked and finally discarded.
+		require.Equal(t, 3+7, cost.roundTripCount)
+		require.LessOrEqual(t, countRequests(cost.requests, "LOOKUP_BATCH"), 3, "one for each metadata server")
+	})
+}
