@@ -13,6 +13,9 @@ import (
 // idleFileTimeout is how long a File stays open without a user, for an open that follows a lookup or another open.
 const idleFileTimeout = 2 * time.Second
 
+// errNotFetched ends a File that a walk could not fetch. Its users open the file by themselves.
+var errNotFetched = errors.New("the read-ahead has not fetched the file")
+
 // File is the content of one ID. All its users share one Reader, and so one read lease and one read-ahead.
 type File struct {
 	names *Namespace
@@ -40,15 +43,19 @@ type fileTable struct {
 // Open returns the content of a regular file, which must be closed once. It fails with ErrStale
 // if the object or its run has been replaced or removed, and with ErrVersionChanged if a current run has lost it.
 func (n *Namespace) Open(entry Entry) (*File, error) {
-	file, isNew := n.acquireFile(entry)
-	if isNew {
-		file.finishOpen(n.openReader(entry))
+	for {
+		file, isNew := n.acquireFile(entry)
+		if isNew {
+			file.finishOpen(n.openReader(entry))
+		}
+		<-file.done
+		if file.err == nil {
+			return file, nil
+		}
+		if !errors.Is(file.err, errNotFetched) {
+			return nil, file.err
+		}
 	}
-	<-file.done
-	if file.err != nil {
-		return nil, file.err
-	}
-	return file, nil
 }
 
 // OpenIfReady is Open if that needs no request, and otherwise returns nil.
@@ -154,7 +161,7 @@ func (f *File) Close() {
 	f.userCount--
 	switch {
 	case f.userCount > 0:
-	case isClosed(f.done) && (f.content != nil):
+	case isClosed(f.done) && (f.reader == nil):
 		// Idle contents would add up to gigabytes.
 		table.removeFile(f)
 	case f.idleTimer == nil:

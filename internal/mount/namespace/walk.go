@@ -1,7 +1,7 @@
 package namespace
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -14,17 +14,24 @@ const (
 	maxWalkCount = 32
 	// maxSkippedFileCount covers the empty files, which need no read, and those of a parallel program's other threads.
 	maxSkippedFileCount = 8
-	// A walk that has read n whole files is n − 1 files ahead, within these limits.
-	maxAheadFileCount  = 128
-	maxWalkAheadBytes  = 32 << 20
-	maxTotalAheadBytes = 256 << 20
-	// maxFileAheadBytes is the start of a large file. The Reader's own read-ahead continues from there.
+	// From the second one on, each file that a walk reads whole lets it fetch walkGrowthFactor files, and as many times
+	// the file's size or minCreditedBytes. So it reaches its limit in three rounds, and wastes at most that multiple.
+	walkGrowthFactor = 16
+	minCreditedBytes = 32 << 10
+	// Between these limits, a walk holds what it reads in walkIdleTimeout, so its fetches suit a slow link too.
+	minWalkBytes = 2 << 20
+	maxWalkBytes = 64 << 20
+	// maxTotalWalkBytes is divided equally among the walks that fetch.
+	maxTotalWalkBytes = 256 << 20
+	// A file counts as minFileAheadBytes at least, which bounds the keys of a lookup. maxFileAheadBytes is the start of
+	// a large file. The Reader's own read-ahead continues from there.
+	minFileAheadBytes = 8 << 10
 	maxFileAheadBytes = 8 << 20
 	walkIdleTimeout   = 10 * time.Second
 )
 
-// walkTable detects programs that read the files of a run in the order of its manifest, as tar does, and fetches the
-// next ones. Only a read that misses every cache advances a walk, so cached files are not fetched again.
+// walkTable detects programs that read the files of a run in about the order of its manifest, as tar does, and fetches
+// the next ones. Only a read that misses every cache advances a walk, so cached files are not fetched again.
 type walkTable struct {
 	mutex sync.Mutex
 	// walks is ordered from the least to the most recently advanced.
@@ -33,30 +40,108 @@ type walkTable struct {
 
 // walk is guarded by walkTable.mutex.
 type walk struct {
-	latest    *File
-	fileCount int
-	// ahead holds one use of each of the files that follow latest, in order.
-	ahead      []*File
-	aheadBytes int64
-	idleTimer  *time.Timer
+	// latest was read last, and position is the highest index that was read.
+	latest   *File
+	position int
+	// ahead has the files that follow position, without a gap. skipped has the unread ones before it, which a program
+	// with another order of directories reads later.
+	ahead, skipped fileQueue
+	// wholeFileCount files were read whole. They permit the fetch of creditFileCount more, and of creditBytes.
+	wholeFileCount, creditFileCount int
+	creditBytes                     int64
+	// consumedBytes were read since fetchStartedAt, which is zero before the first fetch.
+	consumedBytes  int64
+	fetchStartedAt time.Time
+	idleTimer      *time.Timer
 }
 
-func getAheadBytes(file *File) int64 { return min(file.entry.Size, maxFileAheadBytes) }
+// fileQueue holds one use of each of its files, which are in the order of their manifest.
+type fileQueue struct {
+	files     []*File
+	byteCount int64
+}
+
+func computeAheadBytes(size int64) int64 { return min(max(size, minFileAheadBytes), maxFileAheadBytes) }
+
+func getAheadBytes(file *File) int64 { return computeAheadBytes(file.entry.Size) }
+
+func (q *fileQueue) findFile(file *File) (index int, isFound bool) {
+	return slices.BinarySearchFunc(q.files, file, func(a, b *File) int {
+		return cmp.Compare(a.entry.fileIndex, b.entry.fileIndex)
+	})
+}
+
+func (q *fileQueue) appendFile(file *File) {
+	q.files = append(q.files, file)
+	q.byteCount += getAheadBytes(file)
+}
+
+// removeFile passes the use to the caller.
+func (q *fileQueue) removeFile(index int) *File {
+	file := q.files[index]
+	q.byteCount -= getAheadBytes(file)
+	if index == 0 {
+		q.files[0] = nil
+		q.files = q.files[1:]
+	} else {
+		q.files = slices.Delete(q.files, index, index+1)
+	}
+	return file
+}
+
+func (w *walk) isNearLatest(file *File) bool {
+	distance := file.entry.fileIndex - w.latest.entry.fileIndex
+	return (distance >= -maxSkippedFileCount) && (distance <= maxSkippedFileCount)
+}
 
 func (w *walk) continuesWith(file *File) bool {
-	distance := file.entry.fileIndex - w.latest.entry.fileIndex
-	isSameRun := getRunID(file.entry.run) == getRunID(w.latest.entry.run)
-	return isSameRun && (distance >= -maxSkippedFileCount) && (distance <= maxSkippedFileCount)
+	if getRunID(file.entry.run) != getRunID(w.latest.entry.run) {
+		return false
+	}
+	_, isAhead := w.ahead.findFile(file)
+	_, isSkipped := w.skipped.findFile(file)
+	return isAhead || isSkipped || w.isNearLatest(file)
 }
 
-// releaseFiles ends the use of the files ahead up to lastIndex.
-func (w *walk) releaseFiles(lastIndex int) {
-	for (len(w.ahead) > 0) && (w.ahead[0].entry.fileIndex <= lastIndex) {
-		w.aheadBytes -= getAheadBytes(w.ahead[0])
-		w.ahead[0].Close()
-		w.ahead[0] = nil
-		w.ahead = w.ahead[1:]
+// consumeFile records the first read of file.
+func (w *walk) consumeFile(file *File) {
+	readBytes := w.latest.readBytes.Load()
+	w.consumedBytes += readBytes
+	// A program that reads only the headers of large files, or only scattered files, gains nothing.
+	isWhole := readBytes >= min(w.latest.entry.Size, maxFileAheadBytes)
+	if isWhole && w.isNearLatest(file) {
+		w.wholeFileCount++
+		if w.wholeFileCount > 1 {
+			w.creditFileCount += walkGrowthFactor
+			w.creditBytes += walkGrowthFactor * max(getAheadBytes(w.latest), minCreditedBytes)
+		}
 	}
+	w.latest = file
+	w.position = max(w.position, file.entry.fileIndex)
+	for (len(w.ahead.files) > 0) && (w.ahead.files[0].entry.fileIndex <= w.position) {
+		w.skipped.appendFile(w.ahead.removeFile(0))
+	}
+	index, isHeld := w.skipped.findFile(file)
+	if isHeld {
+		w.skipped.removeFile(index).Close()
+	}
+}
+
+// releaseExcess keeps at most limitBytes, and half of that in skipped files.
+func (w *walk) releaseExcess(limitBytes int64) {
+	for w.skipped.byteCount > limitBytes/2 {
+		w.skipped.removeFile(0).Close()
+	}
+	for w.ahead.byteCount+w.skipped.byteCount > limitBytes {
+		w.ahead.removeFile(len(w.ahead.files) - 1).Close()
+	}
+}
+
+// computeAheadLimit returns the bytes that ahead may reach, in a walk that may hold shareBytes.
+func (w *walk) computeAheadLimit(shareBytes int64) int64 {
+	elapsed := max(time.Since(w.fetchStartedAt), time.Millisecond)
+	idleTimeoutBytes := float64(w.consumedBytes) * float64(walkIdleTimeout) / float64(elapsed)
+	return int64(min(max(idleTimeoutBytes, minWalkBytes), float64(shareBytes-w.skipped.byteCount)))
 }
 
 // advanceWalk follows the first read of a run's file.
@@ -69,28 +154,37 @@ func (n *Namespace) advanceWalk(file *File) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	w := table.selectWalk(file)
-	if file.entry.fileIndex <= w.latest.entry.fileIndex {
+	if file.entry.fileIndex == w.latest.entry.fileIndex {
 		return
 	}
-	// A program that reads only the headers of large files gains nothing.
-	if w.latest.readBytes.Load() >= getAheadBytes(w.latest) {
-		w.fileCount++
+	w.consumeFile(file)
+	if w.fetchStartedAt.IsZero() && (w.creditFileCount > 0) {
+		w.fetchStartedAt = time.Now()
 	}
-	w.latest = file
-	w.releaseFiles(file.entry.fileIndex)
-	limitBytes := min(maxWalkAheadBytes, maxTotalAheadBytes/int64(len(table.walks)))
-	// A quarter of the window is refilled at a time, with one batched lookup.
-	limitCount := min(w.fileCount-1, maxAheadFileCount)
-	if (len(w.ahead) > limitCount*3/4) || (w.aheadBytes > limitBytes*3/4) {
+	shareBytes := table.enforceShares()
+	if w.creditFileCount == 0 {
 		return
 	}
-	limitCount = min(limitCount, len(t.manifest.Files)-1-file.entry.fileIndex)
+	limitBytes := w.computeAheadLimit(shareBytes)
+	// Each batch can double the files ahead, so there are few lookups, and a read of a pack serves several files.
+	canDouble := (w.creditFileCount >= len(w.ahead.files)) && (w.creditBytes >= w.ahead.byteCount)
+	if !canDouble || (w.ahead.byteCount > limitBytes/2) {
+		return
+	}
 	var added []*File
-	for (len(w.ahead) < limitCount) && (w.aheadBytes < limitBytes) {
-		index := file.entry.fileIndex + len(w.ahead) + 1
-		next, isNew := n.acquireFile(t.getFileEntry(index))
-		w.ahead = append(w.ahead, next)
-		w.aheadBytes += getAheadBytes(next)
+	for (w.creditFileCount > 0) && (w.creditBytes > 0) && (w.ahead.byteCount < limitBytes) {
+		index := w.position + len(w.ahead.files) + 1
+		if index == len(t.manifest.Files) {
+			break
+		}
+		entry := t.getFileEntry(index)
+		if w.ahead.byteCount+w.skipped.byteCount+computeAheadBytes(entry.Size) > shareBytes {
+			break
+		}
+		next, isNew := n.acquireFile(entry)
+		w.ahead.appendFile(next)
+		w.creditFileCount--
+		w.creditBytes -= getAheadBytes(next)
 		if isNew {
 			added = append(added, next)
 		}
@@ -100,7 +194,7 @@ func (n *Namespace) advanceWalk(file *File) {
 	}
 }
 
-// fetchAhead reads the small files whole, and opens the others.
+// fetchAhead reads the small files whole, and opens the large ones.
 func (n *Namespace) fetchAhead(t *tree, files []*File) {
 	listedFiles := make([]runs.ManifestFile, len(files))
 	for index, file := range files {
@@ -108,18 +202,37 @@ func (n *Namespace) fetchAhead(t *tree, files []*File) {
 	}
 	t.run.ReadSmallFiles(n.ctx, listedFiles, func(index int, info objectio.ObjectInfo, content []byte) {
 		file := files[index]
-		if content != nil {
+		switch {
+		case content != nil:
 			file.info = info
 			file.content = content
 			close(file.done)
-			return
+		case file.entry.Size < objectio.MaxMemberBytes:
+			// A failed batch must not become thousands of requests.
+			file.finishOpen(nil, errNotFetched)
+		default:
+			reader, err := n.openReader(file.entry)
+			if err == nil {
+				objectio.StartReadAhead(reader, getAheadBytes(file))
+			}
+			file.finishOpen(reader, err)
 		}
-		reader, err := n.openReader(file.entry)
-		if err == nil {
-			objectio.StartReadAhead(reader, getAheadBytes(file))
-		}
-		file.finishOpen(reader, err)
 	})
+}
+
+// enforceShares requires the mutex. It returns the bytes that each walk may hold, and releases the files beyond them.
+func (t *walkTable) enforceShares() int64 {
+	var fetchingCount int64
+	for _, w := range t.walks {
+		if !w.fetchStartedAt.IsZero() {
+			fetchingCount++
+		}
+	}
+	shareBytes := min(maxWalkBytes, maxTotalWalkBytes/max(fetchingCount, 1))
+	for _, w := range t.walks {
+		w.releaseExcess(shareBytes)
+	}
+	return shareBytes
 }
 
 // selectWalk requires the mutex. It returns the walk that file continues, or a new one.
@@ -134,7 +247,7 @@ func (t *walkTable) selectWalk(file *File) *walk {
 	if len(t.walks) == maxWalkCount {
 		t.removeWalk(t.walks[0])
 	}
-	added := &walk{latest: file}
+	added := &walk{latest: file, position: file.entry.fileIndex}
 	added.idleTimer = time.AfterFunc(walkIdleTimeout, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -147,6 +260,6 @@ func (t *walkTable) selectWalk(file *File) *walk {
 // removeWalk requires the mutex.
 func (t *walkTable) removeWalk(removed *walk) {
 	removed.idleTimer.Stop()
-	removed.releaseFiles(math.MaxInt)
+	removed.releaseExcess(0)
 	t.walks = slices.DeleteFunc(t.walks, func(w *walk) bool { return w == removed })
 }
