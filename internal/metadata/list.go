@@ -165,6 +165,9 @@ func mergeObjects(
 	for len(merged) > 0 && len(entries) < limit && size < maxListResponseBytes {
 		var entry *protocol.ListEntry
 		key := merged[0].Key()
+		if (request.LastKey != "") && (string(key) > request.LastKey) {
+			return entries, false, nil
+		}
 		index := bytes.Index(key[len(request.Prefix):], delimiter)
 		if (index >= 0) && (len(delimiter) > 0) {
 			entry = &protocol.ListEntry{Key: string(key[:len(request.Prefix)+index+len(delimiter)])}

@@ -30,11 +30,12 @@ func (s *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEn
 }
 
 func (s *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	directory := s.nodes.getEntry(in.NodeId)
 	return s.readDirectory(in, func(name fuse.DirEntry, entry *namespace.Entry) bool {
 		entryOut := out.AddDirLookupEntry(name)
 		// The listing may be old. The kernel ignores a zero EntryOut, and looks the name up.
-		if (entryOut != nil) && (entry != nil) && (selectEntryTimeout(entry) == permanentTimeout) {
-			s.setEntry(entryOut, entry)
+		if (entryOut != nil) && (entry != nil) && (selectEntryTimeout(directory, entry) == permanentTimeout) {
+			s.setEntry(entryOut, entry, permanentTimeout)
 		}
 		return entryOut != nil
 	})

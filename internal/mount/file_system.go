@@ -87,12 +87,12 @@ func (s *fileSystem) convertAttributes(entry *namespace.Entry) fuse.Attr {
 	return attributes
 }
 
-// selectEntryTimeout returns how long the kernel may resolve a name to entry without a lookup.
-func selectEntryTimeout(entry *namespace.Entry) time.Duration {
+// selectEntryTimeout returns how long the kernel may resolve a name of parent to entry without a lookup.
+func selectEntryTimeout(parent, entry *namespace.Entry) time.Duration {
 	switch {
 	case entry.Mode.IsDir() && (entry.IsPermanent || !entry.IsInsideRun()):
 		// Even a permanent directory gets another node once a nested run at its prefix is replaced.
-		return namespace.MaxObservationAge
+		return namespace.GetKernelTimeout(*parent)
 	case entry.IsPermanent:
 		return permanentTimeout
 	}
@@ -100,10 +100,10 @@ func selectEntryTimeout(entry *namespace.Entry) time.Duration {
 	return 0
 }
 
-func (s *fileSystem) setEntry(out *fuse.EntryOut, entry *namespace.Entry) {
+func (s *fileSystem) setEntry(out *fuse.EntryOut, entry *namespace.Entry, timeout time.Duration) {
 	out.NodeId = s.nodes.addLookup(entry)
 	out.Attr = s.convertAttributes(entry)
-	out.SetEntryTimeout(selectEntryTimeout(entry))
+	out.SetEntryTimeout(timeout)
 	out.SetAttrTimeout(permanentTimeout)
 }
 
@@ -114,13 +114,13 @@ func (s *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 	if errors.Is(err, fs.ErrNotExist) && parent.BelongsToRun() {
 		// Each samtools command looks for two other index files. Node ID 0 makes the kernel cache the absence.
 		*out = fuse.EntryOut{}
-		out.SetEntryTimeout(namespace.MaxObservationAge)
+		out.SetEntryTimeout(namespace.MaxKernelTimeout)
 		return fuse.OK
 	}
 	if err != nil {
 		return s.convertError("lookup", parent.ID.Path+name, err)
 	}
-	s.setEntry(out, &entry)
+	s.setEntry(out, &entry, selectEntryTimeout(parent, &entry))
 	return fuse.OK
 }
 

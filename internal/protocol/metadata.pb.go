@@ -254,8 +254,10 @@ type ListObjectsRequest struct {
 	// If set, the listing fails with PERMISSION_DENIED instead of omitting keys.
 	RequiresAllKeys bool    `protobuf:"varint,150,opt,name=requires_all_keys,json=requiresAllKeys,proto3" json:"requires_all_keys,omitempty"`
 	Caller          *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, an inclusive upper bound on keys. Servers before v0.6.0 ignore it.
+	LastKey       string `protobuf:"bytes,27,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -370,6 +372,13 @@ func (x *ListObjectsRequest) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *ListObjectsRequest) GetLastKey() string {
+	if x != nil {
+		return x.LastKey
+	}
+	return ""
 }
 
 type ListEntry struct {
@@ -1799,7 +1808,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\x0esettings_epoch\x18\xc6\x05 \x01(\x04R\rsettingsEpoch\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xb7\x03\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xd2\x03\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1814,7 +1823,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\fis_exact_key\x18\x1a \x01(\bR\n" +
 	"isExactKey\x12+\n" +
 	"\x11requires_all_keys\x18\x96\x01 \x01(\bR\x0frequiresAllKeys\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06callerJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x06\b\xd2\x01\x10\xd5\x01\"\x98\x02\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12\x19\n" +
+	"\blast_key\x18\x1b \x01(\tR\alastKeyJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x06\b\xd2\x01\x10\xd5\x01\"\x98\x02\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +

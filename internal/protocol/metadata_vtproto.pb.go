@@ -77,6 +77,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.IsExactKey = m.IsExactKey
 	r.RequiresAllKeys = m.RequiresAllKeys
 	r.Caller = m.Caller.CloneVT()
+	r.LastKey = m.LastKey
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -741,6 +742,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 		return false
 	}
 	if this.IsExactKey != that.IsExactKey {
+		return false
+	}
+	if this.LastKey != that.LastKey {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
@@ -1758,6 +1762,15 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if len(m.LastKey) > 0 {
+		i -= len(m.LastKey)
+		copy(dAtA[i:], m.LastKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.IsExactKey {
 		i--
@@ -3287,6 +3300,10 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	if m.IsExactKey {
 		n += 3
 	}
+	l = len(m.LastKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4475,6 +4492,38 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExactKey = bool(v != 0)
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -35,32 +36,32 @@ func (s runState) showsDirectory() bool {
 }
 
 // runFinder is findRunState or findDirectoryState.
-type runFinder func(prefix string, minTime time.Time) (runState, error)
+type runFinder func(prefix string, required freshness) (runState, error)
 
-// findRun returns the run whose manifest was current at prefix at some time after minTime, or nil.
-func (n *Namespace) findRun(prefix string, minTime time.Time) (*runs.StoredRun, error) {
-	state, err := n.findRunState(prefix, minTime)
+// findRun returns the run whose manifest was current at prefix in an observation that satisfies required, or nil.
+func (n *Namespace) findRun(prefix string, required freshness) (*runs.StoredRun, error) {
+	state, err := n.findRunState(prefix, required)
 	return state.run, err
 }
 
 // findRunState waits for the class, which may need the content of a copy's files.
-func (n *Namespace) findRunState(prefix string, minTime time.Time) (runState, error) {
-	return n.classifyPrefix(prefix, minTime, true)
+func (n *Namespace) findRunState(prefix string, required freshness) (runState, error) {
+	return n.classifyPrefix(prefix, required, true)
 }
 
 // findDirectoryState suffices for showsDirectory and for the Entry of the prefix, and reads no file.
-func (n *Namespace) findDirectoryState(prefix string, minTime time.Time) (runState, error) {
-	return n.classifyPrefix(prefix, minTime, false)
+func (n *Namespace) findDirectoryState(prefix string, required freshness) (runState, error) {
+	return n.classifyPrefix(prefix, required, false)
 }
 
-func (n *Namespace) classifyPrefix(prefix string, minTime time.Time, readsContent bool) (runState, error) {
-	for ; ; minTime = time.Now() {
-		state, err := n.findManifest(prefix, minTime)
+func (n *Namespace) classifyPrefix(prefix string, required freshness, readsContent bool) (runState, error) {
+	for ; ; required = requirePresentState() {
+		state, err := n.findManifest(prefix, required)
 		isSufficient := !readsContent && isPlainObject(state.manifest)
 		if (err != nil) || state.isDenied || (state.class != runs.ManifestUndecided) || isSufficient {
 			return state, err
 		}
-		state, err = n.checkManifest(state.manifest, minTime, readsContent)
+		state, err = n.checkManifest(state.manifest, required, readsContent)
 		if !errors.Is(err, runs.ErrManifestReplaced) {
 			return state, err
 		}
@@ -68,12 +69,35 @@ func (n *Namespace) classifyPrefix(prefix string, minTime time.Time, readsConten
 }
 
 // findManifest sets the class only if the lookup decides it.
-func (n *Namespace) findManifest(prefix string, minTime time.Time) (runState, error) {
-	key := prefix + runs.ManifestName
-	if !isValidKey(key) {
+func (n *Namespace) findManifest(prefix string, required freshness) (runState, error) {
+	if !isValidKey(prefix + runs.ManifestName) {
 		return runState{class: runs.ManifestOrdinaryFile}, nil
 	}
-	return n.currentManifests.observe(prefix, minTime, func() (runState, error) {
+	return n.currentManifests.observe(prefix, required, n.newManifestLoader(prefix))
+}
+
+func (n *Namespace) prefetchManifest(prefix string, required freshness) {
+	if isValidKey(prefix + runs.ManifestName) {
+		n.currentManifests.prefetch(prefix, required, n.newManifestLoader(prefix))
+	}
+}
+
+// refreshManifest prepares the calls of findManifest with allowAge(maxAge, kernelTimeout).
+func (n *Namespace) refreshManifest(prefix string, maxAge, kernelTimeout time.Duration) {
+	if !isValidKey(prefix + runs.ManifestName) {
+		return
+	}
+	isEqual := func(a, b runState) bool {
+		return (a.isDenied == b.isDenied) && (a.class == b.class) && reflect.DeepEqual(a.manifest, b.manifest)
+	}
+	n.currentManifests.refreshAhead(prefix, refreshPlan[runState]{
+		maxAge: maxAge, kernelTimeout: kernelTimeout, load: n.newManifestLoader(prefix), isEqual: isEqual,
+	})
+}
+
+func (n *Namespace) newManifestLoader(prefix string) func() (runState, error) {
+	return func() (runState, error) {
+		key := prefix + runs.ManifestName
 		object, err := n.objects.LookUpObject(n.ctx, "stat", n.bucket, key)
 		switch {
 		case errors.Is(err, objectio.ErrNotFound):
@@ -85,7 +109,7 @@ func (n *Namespace) findManifest(prefix string, minTime time.Time) (runState, er
 		}
 		manifest, err := objectio.NewObjectInfo(n.bucket, key, object)
 		return newRunState(n.runs.NewManifestCheck(), manifest, runs.GetManifestOrigin(manifest).GetClass()), err
-	})
+	}
 }
 
 func newRunState(checker *runs.ManifestCheck, manifest objectio.ObjectInfo, class runs.ManifestClass) runState {
@@ -98,14 +122,14 @@ func newRunState(checker *runs.ManifestCheck, manifest objectio.ObjectInfo, clas
 
 // findEnclosingStates returns the states of the prefixes that begin path and have at least minLength bytes,
 // the outermost first.
-func findEnclosingStates(find runFinder, path string, minLength int, minTime time.Time) ([]runState, error) {
+func findEnclosingStates(find runFinder, path string, minLength int, required freshness) ([]runState, error) {
 	prefixes := slices.Collect(runfence.ListDirectories(path))
 	prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return len(prefix) < minLength })
 	states := make([]runState, len(prefixes))
 	var group errgroup.Group
 	for index, prefix := range prefixes {
 		group.Go(func() (err error) {
-			states[index], err = find(prefix, minTime)
+			states[index], err = find(prefix, required)
 			return err
 		})
 	}
@@ -113,8 +137,8 @@ func findEnclosingStates(find runFinder, path string, minLength int, minTime tim
 }
 
 // findEnclosingRuns returns the runs of findEnclosingStates.
-func (n *Namespace) findEnclosingRuns(path string, minLength int, minTime time.Time) ([]*runs.StoredRun, error) {
-	states, err := findEnclosingStates(n.findRunState, path, minLength, minTime)
+func (n *Namespace) findEnclosingRuns(path string, minLength int, required freshness) ([]*runs.StoredRun, error) {
+	states, err := findEnclosingStates(n.findRunState, path, minLength, required)
 	var found []*runs.StoredRun
 	for _, state := range states {
 		if state.run != nil {
@@ -129,7 +153,7 @@ func (n *Namespace) convertRunError(run *runs.StoredRun, err error) error {
 	if !errors.Is(err, objectio.ErrVersionChanged) {
 		return err
 	}
-	current, findErr := n.findManifest(getRunPrefix(run), time.Now())
+	current, findErr := n.findManifest(getRunPrefix(run), requirePresentState())
 	if (findErr == nil) && (current.manifest.Version != run.GetManifestInfo().Version) {
 		return ErrStale
 	}

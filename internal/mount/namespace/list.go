@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,10 +17,10 @@ const maxConcurrentProbes = 32
 
 // List returns the entries of a directory, as LookUp resolves them, except for the manifests of runs.
 func (n *Namespace) List(directory Entry) ([]Entry, error) {
-	entries, err := n.listEntries(directory, time.Now())
+	entries, err := n.listEntries(directory, requirePresentState())
 	if errors.Is(err, ErrStale) {
 		// A run was replaced between the lookup of its manifest and the read.
-		entries, err = n.listEntries(directory, time.Now())
+		entries, err = n.listEntries(directory, requirePresentState())
 	}
 	if (err == nil) && slices.ContainsFunc(entries, func(entry Entry) bool { return !entry.IsPermanent }) {
 		err = n.pinOwnRun(directory)
@@ -32,11 +31,11 @@ func (n *Namespace) List(directory Entry) ([]Entry, error) {
 	return entries, err
 }
 
-func (n *Namespace) listEntries(directory Entry, minTime time.Time) ([]Entry, error) {
-	layers, err := n.loadExclusiveLayer(directory, directory.ID.Path)
+func (n *Namespace) listEntries(directory Entry, required freshness) ([]Entry, error) {
+	layers, err := n.loadExclusiveLayer(directory, directory.ID.Path, 0)
 	isExclusive := len(layers) > 0
 	if (err == nil) && !isExclusive {
-		layers, err = n.loadLayers(directory, minTime)
+		layers, err = n.loadLayers(directory, required)
 	}
 	if err != nil {
 		return nil, err
@@ -55,15 +54,15 @@ func (n *Namespace) listEntries(directory Entry, minTime time.Time) ([]Entry, er
 	if isExclusive || !isValidKey(directory.ID.Path) {
 		return entries, nil
 	}
-	others, hasOmissions, err := n.listOtherEntries(directory.ID.Path, layers, minTime)
+	others, hasOmissions, err := n.listOtherEntries(directory.ID.Path, layers, required)
 	if (err != nil) || !hasOmissions {
 		return append(entries, others...), err
 	}
 	// The objects of a PublishInPlace are no longer plain once its manifest is committed.
-	currentRuns, err := n.findEnclosingRuns(directory.ID.Path, getMinNestedLength(directory), time.Now())
+	currentRuns, err := n.findEnclosingRuns(directory.ID.Path, getMinNestedLength(directory), requirePresentState())
 	isNew := func(run *runs.StoredRun) bool { return !hasLayer(layers, run) }
 	if (err == nil) && slices.ContainsFunc(currentRuns, isNew) {
-		return n.listEntries(directory, time.Now())
+		return n.listEntries(directory, requirePresentState())
 	}
 	return append(entries, others...), err
 }
@@ -79,7 +78,7 @@ func isOwnedName(layers []layer, name string) bool {
 // listOtherEntries returns the subdirectories and the plain objects of prefix that belong to none of layers.
 // hasOmissions means that rule 1 may have hidden a name.
 func (n *Namespace) listOtherEntries(
-	prefix string, layers []layer, minTime time.Time,
+	prefix string, layers []layer, required freshness,
 ) (_ []Entry, hasOmissions bool, _ error) {
 	var files []Entry
 	var subdirectoryPrefixes []string
@@ -104,12 +103,12 @@ func (n *Namespace) listOtherEntries(
 		}
 	}
 	if hasHiddenObject {
-		err := n.confirmHidden(prefix, minTime)
+		err := n.confirmHidden(prefix, required)
 		if err != nil {
 			return nil, false, err
 		}
 	}
-	entries, err := n.lookUpDirectories(subdirectoryPrefixes, minTime)
+	entries, err := n.lookUpDirectories(subdirectoryPrefixes, required)
 	if err != nil {
 		return nil, false, err
 	}
@@ -128,7 +127,7 @@ func (n *Namespace) listOtherEntries(
 }
 
 // lookUpDirectories returns the visible ones of prefixes, in the same order.
-func (n *Namespace) lookUpDirectories(prefixes []string, minTime time.Time) ([]Entry, error) {
+func (n *Namespace) lookUpDirectories(prefixes []string, required freshness) ([]Entry, error) {
 	entries := make([]Entry, len(prefixes))
 	group, ctx := errgroup.WithContext(n.ctx)
 	group.SetLimit(maxConcurrentProbes)
@@ -136,7 +135,7 @@ func (n *Namespace) lookUpDirectories(prefixes []string, minTime time.Time) ([]E
 		group.Go(func() error {
 			err := ctx.Err()
 			if err == nil {
-				entries[index], err = n.lookUpDirectory(prefix, true, minTime)
+				entries[index], err = n.lookUpDirectory(prefix, true, required)
 			}
 			if errors.Is(err, fs.ErrNotExist) {
 				return nil

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
 // LookUp resolves a name in a directory, or fails with fs.ErrNotExist. The directory's own run has precedence,
@@ -20,7 +20,31 @@ func (n *Namespace) LookUp(parent Entry, name string) (Entry, error) {
 	if err == nil {
 		err = n.assignView(parent, &entry)
 	}
+	if (err == nil) && (parent.run == nil) && (entry.run != nil) {
+		n.prepareNextLookups(parent, entry.run)
+	}
 	return entry, err
+}
+
+// prepareNextLookups follows a lookup that has entered run from outside. Each absolute path of its reader repeats
+// that lookup and those of the directories above it, once the kernel's entries have expired.
+func (n *Namespace) prepareNextLookups(parent Entry, run *runs.StoredRun) {
+	manifestKey := run.GetManifestInfo().Key
+	n.recordEvidence(manifestKey)
+	for prefix := range runfence.ListDirectories(manifestKey) {
+		n.refreshManifest(prefix, maxNameAge, GetKernelTimeout(parent))
+	}
+}
+
+// prefetchDirectory lets the lookup of a known directory take one round trip, together with those of its ancestors.
+func (n *Namespace) prefetchDirectory(prefix string, required freshness) {
+	evidenceKey := n.evidenceKeys.getHint(prefix)
+	if !runfence.IsManifestKey(evidenceKey) {
+		return
+	}
+	for directory := range runfence.ListDirectories(evidenceKey) {
+		n.prefetchManifest(directory, required)
+	}
 }
 
 func (n *Namespace) lookUpEntry(parent Entry, name string) (Entry, error) {
@@ -34,20 +58,24 @@ func (n *Namespace) lookUpEntry(parent Entry, name string) (Entry, error) {
 			return entry, nil
 		}
 	}
-	startTime := time.Now()
-	minTime := startTime.Add(-MaxObservationAge)
-	entry, err := n.lookUpCurrentEntry(parent, name, minTime, minTime)
+	sinceStart := requirePresentState()
+	required := allowAge(maxNameAge, GetKernelTimeout(parent))
+	if parent.run == nil {
+		n.prefetchDirectory(parent.ID.Path+name+"/", required)
+	}
+	entry, err := n.lookUpCurrentEntry(parent, name, required, required)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrStale) {
 		// The commit of an enclosing run may have hidden a plain object from the first try.
-		return n.lookUpCurrentEntry(parent, name, time.Now(), startTime)
+		return n.lookUpCurrentEntry(parent, name, requirePresentState(), sinceStart)
 	}
 	return entry, err
 }
 
-// lookUpCurrentEntry uses no observation of the enclosing runs from before minLayerTime,
-// and no other one from before minTime.
-func (n *Namespace) lookUpCurrentEntry(parent Entry, name string, minLayerTime, minTime time.Time) (Entry, error) {
-	layers, err := n.loadLayers(parent, minLayerTime)
+// lookUpCurrentEntry applies requiredOfLayers to the observations of the enclosing runs, and required to the others.
+func (n *Namespace) lookUpCurrentEntry(
+	parent Entry, name string, requiredOfLayers, required freshness,
+) (Entry, error) {
+	layers, err := n.loadLayers(parent, requiredOfLayers)
 	if err != nil {
 		return Entry{}, err
 	}
@@ -67,16 +95,16 @@ func (n *Namespace) lookUpCurrentEntry(parent Entry, name string, minLayerTime, 
 		return Entry{}, fs.ErrNotExist
 	}
 	if n.unshadowedKeys.getHint(key) {
-		entry, err := n.lookUpKey(key, false, minTime)
+		entry, err := n.lookUpKey(key, false, required)
 		if !errors.Is(err, fs.ErrNotExist) {
 			return entry, err
 		}
 	}
-	exclusiveLayers, err := n.loadExclusiveLayer(parent, key+"/")
+	exclusiveLayers, err := n.loadExclusiveLayer(parent, key+"/", MaxKernelTimeout)
 	if err != nil {
 		return Entry{}, err
 	}
-	entry, err := n.lookUpKey(key, len(exclusiveLayers) == 0, minTime)
+	entry, err := n.lookUpKey(key, len(exclusiveLayers) == 0, required)
 	if err == nil {
 		n.unshadowedKeys.setHint(key, entry.Mode.IsRegular())
 	}
@@ -84,18 +112,18 @@ func (n *Namespace) lookUpCurrentEntry(parent Entry, name string, minLayerTime, 
 }
 
 // lookUpKey resolves a name that no enclosing run has. A run or an object of that name needs no probe.
-func (n *Namespace) lookUpKey(key string, mayProbe bool, minTime time.Time) (Entry, error) {
-	directory, err := n.lookUpDirectory(key+"/", mayProbe, minTime)
+func (n *Namespace) lookUpKey(key string, mayProbe bool, required freshness) (Entry, error) {
+	directory, err := n.lookUpDirectory(key+"/", mayProbe, required)
 	if errors.Is(err, fs.ErrNotExist) {
-		return n.lookUpPlainFile(key, minTime)
+		return n.lookUpPlainFile(key, required)
 	}
 	return directory, err
 }
 
 // loadLayers returns the layer of the directory's own run, and those of the other runs that enclose it now.
 // It omits those above its own run, whose commit replaces the Entry of an ancestor.
-func (n *Namespace) loadLayers(directory Entry, minTime time.Time) ([]layer, error) {
-	enclosingRuns, err := n.findEnclosingRuns(directory.ID.Path, getMinNestedLength(directory), minTime)
+func (n *Namespace) loadLayers(directory Entry, required freshness) ([]layer, error) {
+	enclosingRuns, err := n.findEnclosingRuns(directory.ID.Path, getMinNestedLength(directory), required)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +150,7 @@ func getMinNestedLength(directory Entry) int {
 }
 
 // lookUpPlainFile keeps the version open for a moment, so that an open that follows cannot miss it.
-func (n *Namespace) lookUpPlainFile(key string, minTime time.Time) (Entry, error) {
+func (n *Namespace) lookUpPlainFile(key string, required freshness) (Entry, error) {
 	reader, err := n.objects.Get(n.ctx, n.bucket, key, objectio.GetOptions{})
 	if isAbsent(err) {
 		return Entry{}, fs.ErrNotExist
@@ -132,7 +160,7 @@ func (n *Namespace) lookUpPlainFile(key string, minTime time.Time) (Entry, error
 	}
 	if !isPlainObject(reader.Info()) {
 		_ = reader.Close()
-		return Entry{}, cmp.Or(n.confirmHidden(key, minTime), fs.ErrNotExist)
+		return Entry{}, cmp.Or(n.confirmHidden(key, required), fs.ErrNotExist)
 	}
 	entry := newPlainFile(reader.Info())
 	n.addIdleReader(entry, reader)
@@ -141,20 +169,18 @@ func (n *Namespace) lookUpPlainFile(key string, minTime time.Time) (Entry, error
 
 // lookUpDirectory resolves a prefix that no enclosing run lists. Without mayProbe, it finds only one with a manifest.
 // The directory of a copy belongs to no run, so its Entry needs no read of any file. It shows the run as a layer.
-func (n *Namespace) lookUpDirectory(prefix string, mayProbe bool, minTime time.Time) (Entry, error) {
+func (n *Namespace) lookUpDirectory(prefix string, mayProbe bool, required freshness) (Entry, error) {
 	if !isValidKey(prefix) {
 		return Entry{}, fs.ErrNotExist
 	}
-	state, err := n.findDirectoryState(prefix, minTime)
+	state, err := n.findDirectoryState(prefix, required)
 	isVisible := false
 	if (err == nil) && !state.showsDirectory() && mayProbe {
-		isVisible, err = n.visibleDirectories.observe(prefix, minTime, func() (bool, error) {
-			return n.checkVisibility(prefix)
-		})
+		isVisible, err = n.observeVisibility(prefix, required)
 	}
 	if (err == nil) && !state.showsDirectory() {
 		// The probe may have observed a commit.
-		state, err = n.findDirectoryState(prefix, minTime)
+		state, err = n.findDirectoryState(prefix, required)
 	}
 	switch {
 	case err != nil:

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
@@ -48,14 +47,14 @@ func (t *manifestCheckTable) findOrAdd(client *runs.Client, manifest objectio.Ob
 
 // checkManifest classifies manifest for as long as that takes. It may fail with runs.ErrManifestReplaced.
 func (n *Namespace) checkManifest(
-	manifest objectio.ObjectInfo, minTime time.Time, readsContent bool,
+	manifest objectio.ObjectInfo, required freshness, readsContent bool,
 ) (runState, error) {
 	check := n.manifestChecks.findOrAdd(n.runs, manifest)
 	calls, classify := &check.withoutContent, check.checker.ClassifyWithoutContent
 	if readsContent {
 		calls, classify = &check.withContent, check.checker.ClassifyManifest
 	}
-	return calls.observe("", minTime, func() (runState, error) {
+	return calls.observe("", required, func() (runState, error) {
 		latest := check.latest.Load()
 		if (latest != nil) && (isFinalClass(latest.class) || (!readsContent && latest.showsDirectory())) {
 			return *latest, nil
@@ -86,12 +85,12 @@ var errRunUndecided = errors.New("the access key cannot tell whether an immutabl
 
 // confirmHidden precedes the omission of an immutable object at or below path, which no known run lists.
 // It fails with errRunUndecided if a manifest above path may list it.
-func (n *Namespace) confirmHidden(path string, minTime time.Time) error {
+func (n *Namespace) confirmHidden(path string, required freshness) error {
 	for prefix := range runfence.ListDirectories(path) {
-		state, err := n.findDirectoryState(prefix, minTime)
+		state, err := n.findDirectoryState(prefix, required)
 		isUndecided := state.isDenied
 		if isUndecided && (state.manifest.Version == 0) {
-			isUndecided, err = n.deniedManifests.observe(prefix, minTime, func() (bool, error) {
+			isUndecided, err = n.deniedManifests.observe(prefix, required, func() (bool, error) {
 				return n.runs.MayHaveManifest(n.ctx, n.bucket, prefix+runs.ManifestName)
 			})
 		}

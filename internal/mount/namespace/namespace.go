@@ -23,9 +23,25 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 )
 
-// MaxObservationAge bounds the age of the state from which a name is resolved.
 // An absent name is resolved again from the present state, except as maxSegmentAge allows.
-const MaxObservationAge = 100 * time.Millisecond
+const (
+	// maxNameAge bounds the age of the state from which a name is resolved, including the kernel's cache.
+	maxNameAge = 200 * time.Millisecond
+	// MaxKernelTimeout bounds the kernel's cache of a name that may change.
+	MaxKernelTimeout = 100 * time.Millisecond
+	// outerKernelTimeout leaves most of maxNameAge to the observations, which the names of one path share.
+	outerKernelTimeout = 25 * time.Millisecond
+	// MaxObservationAge is the remainder.
+	MaxObservationAge = maxNameAge - outerKernelTimeout
+)
+
+// GetKernelTimeout returns how long the kernel may cache a directory that LookUp has found in parent.
+func GetKernelTimeout(parent Entry) time.Duration {
+	if parent.run == nil {
+		return outerKernelTimeout
+	}
+	return MaxKernelTimeout
+}
 
 const (
 	defaultFileMode      fs.FileMode = 0o644

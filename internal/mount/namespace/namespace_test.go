@@ -370,7 +370,10 @@ func TestOtherKeysAppearInEverySegmentOfARun(t *testing.T) {
 			require.NoError(t, err)
 			return len(entries)
 		}
-		keysByDirectory := map[string]string{"42/a/0": "0000+", "42/a/1": "0899+", "42/a/2": "1800+", "42/b": "c/d"}
+		keysByDirectory := map[string]string{
+			"42/a/0": "0000+", "42/a/1": fmt.Sprintf("%04d+", segmentFileCount-1),
+			"42/a/2": fmt.Sprintf("%04d+", 2*segmentFileCount), "42/b": "c/d",
+		}
 		for directory, name := range keysByDirectory {
 			initialCount := countEntries(directory)
 			f.putObject(directory+"/"+name, "", client.PutOptions{})

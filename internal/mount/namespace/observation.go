@@ -5,53 +5,171 @@ import (
 	"time"
 )
 
-// observationCache shares the recent results of requests. It has at most one request in flight for each key,
-// so its results follow the order of the states that they describe.
+// minAnswerLifetime is how long after its arrival the result of a slow request is shown, by the kernel too.
+// Without it, a path whose requests take longer than its maximum age would need them for each system call.
+const minAnswerLifetime = 100 * time.Millisecond
+
+// freshness selects the observations that a call may use.
+type freshness struct {
+	// An observation must have started after minStartTime, or have succeeded after minEndTime unless that is zero.
+	minStartTime, minEndTime time.Time
+}
+
+func requirePresentState() freshness { return freshness{minStartTime: time.Now()} }
+
+// allowAge is for a result that the kernel caches for kernelTimeout. That then ends within maxAge of the start of each
+// request, or within minAnswerLifetime of its end.
+func allowAge(maxAge, kernelTimeout time.Duration) freshness {
+	expiry := time.Now().Add(kernelTimeout)
+	return freshness{minStartTime: expiry.Add(-maxAge), minEndTime: expiry.Add(-minAnswerLifetime)}
+}
+
+// observationCache shares the recent results of requests. Only a load changes the value of a key, and it has at most
+// one in flight, so the values follow the order of the states that they describe. Refreshes may overlap,
+// but only confirm the value.
 type observationCache[Value any] struct {
-	mutex        sync.Mutex
-	observations map[string]*observation[Value]
+	mutex sync.Mutex
+	keys  map[string]*observedKey[Value]
+	// latestDuration is that of the latest successful request.
+	latestDuration time.Duration
+}
+
+// observedKey is guarded by observationCache.mutex.
+type observedKey[Value any] struct {
+	// latest has ended, and loading has not. Either may be nil.
+	latest, loading *observation[Value]
+	// changed is closed and replaced at the end of each request.
+	changed chan struct{}
+	// lastStartTime is that of the latest load or refresh, and requestCount counts those in flight.
+	lastStartTime time.Time
+	requestCount  int
+	// refreshCount refreshes are due. isEqual is set before the first.
+	refreshCount int
+	isEqual      func(a, b Value) bool
+	removalTimer *time.Timer
 }
 
 type observation[Value any] struct {
-	startedAt time.Time
-	// done is closed once value and err are set.
-	done  chan struct{}
-	value Value
-	err   error
+	startTime, endTime time.Time
+	value              Value
+	err                error
+	// isSpeculative means that no call waited for the load at its start.
+	isSpeculative bool
+	// isOvertaken means that a refresh has confirmed the previous value during the load.
+	isOvertaken bool
 }
 
-// observe returns the result of a call of load that started after minTime, or the error of one that it has awaited.
-func (c *observationCache[Value]) observe(key string, minTime time.Time, load func() (Value, error)) (Value, error) {
-	for {
-		c.mutex.Lock()
-		latest := c.observations[key]
-		isRecent := (latest != nil) && latest.startedAt.After(minTime)
-		if (latest == nil) || (!isRecent && isClosed(latest.done)) {
-			break
-		}
-		c.mutex.Unlock()
-		<-latest.done
-		if isRecent || (latest.err != nil) {
-			return latest.value, latest.err
-		}
+// satisfies accepts a nil observation.
+func (o *observation[Value]) satisfies(required freshness) bool {
+	if o == nil {
+		return false
 	}
-	started := &observation[Value]{startedAt: time.Now(), done: make(chan struct{})}
-	if c.observations == nil {
-		c.observations = map[string]*observation[Value]{}
-	}
-	c.observations[key] = started
-	c.mutex.Unlock()
+	isLatelyAnswered := (o.err == nil) && !required.minEndTime.IsZero() && o.endTime.After(required.minEndTime)
+	return isLatelyAnswered || o.startTime.After(required.minStartTime)
+}
 
-	started.value, started.err = load()
-	close(started.done)
-	time.AfterFunc(max(MaxObservationAge, maxSegmentAge), func() {
+// observe returns the result of a call of load that satisfies required, or the error of one that it has awaited.
+func (c *observationCache[Value]) observe(key string, required freshness, load func() (Value, error)) (Value, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	k := c.findOrAdd(key)
+	var own *observation[Value]
+	for !k.latest.satisfies(required) {
+		if k.loading == nil {
+			c.startLoad(key, k, load)
+			own = k.loading
+		}
+		awaited, changed := k.loading, k.changed
+		c.mutex.Unlock()
+		<-changed
 		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.observations[key] == started {
-			delete(c.observations, key)
+		// The clock need not have advanced before the start of the call's own load.
+		isOwnResult := (awaited == own) && (k.latest == own)
+		if isOwnResult || ((awaited.err != nil) && !awaited.isSpeculative) {
+			return awaited.value, awaited.err
+		}
+		if !k.latest.satisfies(required) {
+			// The key may have been removed meanwhile.
+			k = c.findOrAdd(key)
+		}
+	}
+	return k.latest.value, k.latest.err
+}
+
+// prefetch starts the load that a following observe would start.
+func (c *observationCache[Value]) prefetch(key string, required freshness, load func() (Value, error)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	k := c.findOrAdd(key)
+	if (k.loading == nil) && !k.latest.satisfies(required) {
+		c.startLoad(key, k, load)
+		k.loading.isSpeculative = true
+	}
+}
+
+// findOrAdd requires the mutex. An added key needs a request, whose end schedules its removal.
+func (c *observationCache[Value]) findOrAdd(key string) *observedKey[Value] {
+	k := c.keys[key]
+	if k == nil {
+		if c.keys == nil {
+			c.keys = map[string]*observedKey[Value]{}
+		}
+		k = &observedKey[Value]{changed: make(chan struct{})}
+		c.keys[key] = k
+	}
+	return k
+}
+
+// startLoad requires the mutex.
+func (c *observationCache[Value]) startLoad(key string, k *observedKey[Value], load func() (Value, error)) {
+	k.loading = c.startRequest(key, k, load, func(loaded *observation[Value]) {
+		k.loading = nil
+		if loaded.isOvertaken {
+			// Its state may precede the confirmed one.
+			k.confirmValue(loaded)
+		} else {
+			k.latest = loaded
 		}
 	})
-	return started.value, started.err
+}
+
+// startRequest requires the mutex, under which it later calls finish.
+func (c *observationCache[Value]) startRequest(
+	key string, k *observedKey[Value], load func() (Value, error), finish func(*observation[Value]),
+) *observation[Value] {
+	started := &observation[Value]{startTime: time.Now()}
+	k.lastStartTime = started.startTime
+	k.requestCount++
+	go func() {
+		value, err := load()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		started.value, started.err, started.endTime = value, err, time.Now()
+		if err == nil {
+			c.latestDuration = started.endTime.Sub(started.startTime)
+		}
+		k.requestCount--
+		finish(started)
+		close(k.changed)
+		k.changed = make(chan struct{})
+		c.scheduleRemoval(key, k)
+	}()
+	return started
+}
+
+// scheduleRemoval requires the mutex. It replaces the previous schedule of the key.
+func (c *observationCache[Value]) scheduleRemoval(key string, k *observedKey[Value]) {
+	if k.removalTimer != nil {
+		k.removalTimer.Reset(maxSegmentAge)
+		return
+	}
+	k.removalTimer = time.AfterFunc(maxSegmentAge, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if (c.keys[key] == k) && (k.requestCount == 0) && (k.refreshCount == 0) {
+			delete(c.keys, key)
+		}
+	})
 }
 
 func isClosed(done <-chan struct{}) bool {

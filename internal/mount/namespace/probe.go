@@ -5,7 +5,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
@@ -15,32 +14,48 @@ import (
 // firstProbePageSize suffices for most directories, since their first key is plain or belongs to a committed run.
 const firstProbePageSize = 4
 
-// checkVisibility reports whether a plain object or another prefix's run is below prefix.
+// observeVisibility reports whether a plain object or another prefix's run is below prefix.
 // It also reports true for an object that may belong to a run, so that the call that reaches it fails.
 // It may report false if prefix has a run itself, whose directory must not outlast it.
+func (n *Namespace) observeVisibility(prefix string, required freshness) (bool, error) {
+	evidenceKey := n.evidenceKeys.getHint(prefix)
+	if runfence.IsManifestKey(evidenceKey) && (evidenceKey != prefix+runs.ManifestName) {
+		state, err := n.findDirectoryState(strings.TrimSuffix(evidenceKey, runs.ManifestName), required)
+		if err != nil {
+			return false, err
+		}
+		if state.showsDirectory() {
+			n.recordEvidence(evidenceKey)
+			return true, nil
+		}
+	}
+	return n.visibleDirectories.observe(prefix, required, func() (bool, error) { return n.checkVisibility(prefix) })
+}
+
+// checkVisibility is observeVisibility for the present state, and without the hint of a manifest.
 func (n *Namespace) checkVisibility(prefix string) (bool, error) {
 	evidenceKey := n.evidenceKeys.getHint(prefix)
-	isVisible, err := n.checkEvidence(prefix, evidenceKey)
+	isVisible, err := n.checkPlainEvidence(evidenceKey)
 	if (err == nil) && !isVisible {
 		evidenceKey, err = n.probeDirectory(prefix)
 	}
 	if (err != nil) || (evidenceKey == "") {
 		return false, err
 	}
-	for directory := range runfence.ListDirectories(evidenceKey) {
-		n.evidenceKeys.setHint(directory, evidenceKey)
-	}
+	n.recordEvidence(evidenceKey)
 	return true, nil
 }
 
-// checkEvidence reports whether key, which may be empty, still makes prefix visible.
-func (n *Namespace) checkEvidence(prefix, key string) (bool, error) {
-	if (key == "") || (key == prefix+runs.ManifestName) {
-		return false, nil
+func (n *Namespace) recordEvidence(key string) {
+	for directory := range runfence.ListDirectories(key) {
+		n.evidenceKeys.setHint(directory, key)
 	}
-	if runfence.IsManifestKey(key) {
-		state, err := n.findDirectoryState(strings.TrimSuffix(key, runs.ManifestName), time.Now())
-		return state.showsDirectory(), err
+}
+
+// checkPlainEvidence reports whether key, which may be empty, is a plain object other than a manifest.
+func (n *Namespace) checkPlainEvidence(key string) (bool, error) {
+	if (key == "") || runfence.IsManifestKey(key) {
+		return false, nil
 	}
 	info, err := n.objects.Stat(n.ctx, n.bucket, key)
 	if isAbsent(err) {
@@ -51,9 +66,8 @@ func (n *Namespace) checkEvidence(prefix, key string) (bool, error) {
 
 // probeDirectory returns a key that makes prefix visible, or "". It lists all keys of an unfinished publish.
 func (n *Namespace) probeDirectory(prefix string) (evidenceKey string, _ error) {
-	options := objectio.ListOptions{Prefix: prefix, Limit: firstProbePageSize}
-	for {
-		page, err := n.objects.ListPage(n.ctx, n.bucket, options)
+	for startAfter := ""; ; {
+		page, err := n.listProbePage(prefix, startAfter)
 		if isAbsent(err) {
 			return "", nil
 		}
@@ -77,20 +91,27 @@ func (n *Namespace) probeDirectory(prefix string) (evidenceKey string, _ error) 
 		if (undecidedKey != "") || (err != nil) || !page.IsTruncated {
 			return undecidedKey, err
 		}
-		options.StartAfter = page.Entries[len(page.Entries)-1].Key
-		options.Limit = objectio.MaxPageSize
+		startAfter = page.Entries[len(page.Entries)-1].Key
 	}
+}
+
+func (n *Namespace) listProbePage(prefix, startAfter string) (objectio.Page, error) {
+	if startAfter == "" {
+		return n.objects.ListPage(n.ctx, n.bucket, objectio.ListOptions{Prefix: prefix, Limit: firstProbePageSize})
+	}
+	options := objectio.BulkListOptions{Prefix: prefix, StartAfter: startAfter}
+	return objectio.ListBulkPage(n.ctx, n.objects, n.bucket, options)
 }
 
 // findListedRun returns the manifest key of a run at or below prefix that is among entries, or "".
 // It also tries the manifests above the first entry, which may be listed only many pages later.
 func (n *Namespace) findListedRun(prefix string, entries []objectio.ListEntry) (string, error) {
-	minTime := time.Now()
+	required := requirePresentState()
 	for index, entry := range entries {
 		if (index > 0) && !runfence.IsManifestKey(entry.Key) {
 			continue
 		}
-		states, err := findEnclosingStates(n.findDirectoryState, entry.Key, len(prefix), minTime)
+		states, err := findEnclosingStates(n.findDirectoryState, entry.Key, len(prefix), required)
 		if err != nil {
 			return "", err
 		}
@@ -104,8 +125,8 @@ func (n *Namespace) findListedRun(prefix string, entries []objectio.ListEntry) (
 
 // findUndecidedKey returns one of the immutable entries below prefix that confirmHidden refuses, or "".
 func (n *Namespace) findUndecidedKey(prefix string, entries []objectio.ListEntry) (string, error) {
-	minTime := time.Now().Add(-MaxObservationAge)
-	own, err := n.findManifest(prefix, minTime)
+	required := allowAge(maxNameAge, MaxKernelTimeout)
+	own, err := n.findManifest(prefix, required)
 	if err != nil {
 		return "", err
 	}
@@ -121,7 +142,7 @@ func (n *Namespace) findUndecidedKey(prefix string, entries []objectio.ListEntry
 		if own.isDenied {
 			checkedPath = entry.Key
 		}
-		err := n.confirmHidden(checkedPath, minTime)
+		err := n.confirmHidden(checkedPath, required)
 		if errors.Is(err, errRunUndecided) {
 			return entry.Key, nil
 		}

@@ -17,9 +17,11 @@ import (
 
 const (
 	// segmentFileCount leaves a tenth of a page for other keys.
-	segmentFileCount = objectio.MaxPageSize * 9 / 10
-	// maxSegmentAge bounds the delay with which another key appears in the listing of a run's directory.
-	maxSegmentAge = 200 * time.Millisecond
+	segmentFileCount = objectio.BulkPageSize * 9 / 10
+	// maxSegmentAge bounds the delay with which another key appears below a run, including the kernel's cache.
+	maxSegmentAge = 300 * time.Millisecond
+	// A directory of more than maxExclusiveSegmentCount segments is listed by itself.
+	maxExclusiveSegmentCount = 2
 )
 
 // segment describes the keys that the manifest does not list, relative to the run's prefix.
@@ -41,34 +43,38 @@ func (t *tree) findFileIndex(path string) (index int, isFound bool) {
 	})
 }
 
-func (n *Namespace) observeSegment(t *tree, index int, minTime time.Time) (segment, error) {
+func (t *tree) getSegmentKey(index int) string {
 	runID := getRunID(t.run)
-	key := runID.Path + strconv.FormatUint(runID.Version, 10) + ":" + strconv.Itoa(index)
-	return n.segments.observe(key, minTime, func() (segment, error) {
-		files := t.manifest.Files
-		options := objectio.ListOptions{Prefix: runID.Path}
+	return runID.Path + strconv.FormatUint(runID.Version, 10) + ":" + strconv.Itoa(index)
+}
+
+func (n *Namespace) newSegmentLoader(t *tree, index int) func() (segment, error) {
+	return func() (segment, error) {
+		files, runPrefix := t.manifest.Files, getRunPrefix(t.run)
+		options := objectio.BulkListOptions{Prefix: runPrefix}
 		if index > 0 {
-			options.StartAfter = runID.Path + files[index*segmentFileCount-1].Path
+			options.StartAfter = runPrefix + files[index*segmentFileCount-1].Path
 		}
-		page, err := n.objects.ListPage(n.ctx, n.bucket, options)
+		endIndex := (index + 1) * segmentFileCount
+		if endIndex <= len(files) {
+			options.LastKey = runPrefix + files[endIndex-1].Path
+		}
+		page, err := objectio.ListBulkPage(n.ctx, n.objects, n.bucket, options)
 		observed := segment{isTruncated: page.IsTruncated}
 		for _, entry := range page.Entries {
-			path := entry.Key[len(runID.Path):]
-			fileIndex, isListed := t.findFileIndex(path)
-			if fileIndex/segmentFileCount > index {
-				observed.isTruncated = false
-				break
-			}
+			path := entry.Key[len(runPrefix):]
+			_, isListed := t.findFileIndex(path)
 			if !isListed && (path != runs.ManifestName) {
 				observed.otherPaths = append(observed.otherPaths, path)
 			}
 		}
 		return observed, err
-	})
+	}
 }
 
 // loadExclusiveLayer returns the layer of the directory's own run if that alone contributes to prefix, or else nil.
-func (n *Namespace) loadExclusiveLayer(directory Entry, prefix string) ([]layer, error) {
+// The kernel may cache the conclusion for kernelTimeout.
+func (n *Namespace) loadExclusiveLayer(directory Entry, prefix string, kernelTimeout time.Duration) ([]layer, error) {
 	if directory.run == nil {
 		return nil, nil
 	}
@@ -76,47 +82,91 @@ func (n *Namespace) loadExclusiveLayer(directory Entry, prefix string) ([]layer,
 	if err != nil {
 		return nil, err
 	}
-	isOwned, err := n.isOwnedByRun(t, prefix)
+	scope, isBounded := t.findScope(prefix)
+	if !isBounded {
+		return nil, nil
+	}
+	isOwned, err := n.isOwnedByRun(scope, allowAge(maxSegmentAge, kernelTimeout))
 	if !isOwned {
 		return nil, err
+	}
+	if prefix == directory.ID.Path {
+		n.prepareNextListings(scope)
 	}
 	return []layer{t.getLayer(directory.ID.Path)}, nil
 }
 
-// isOwnedByRun reports whether only the run of t contributes to prefix, which begins with its own.
-// It returns false for a prefix of more than two segments.
-func (n *Namespace) isOwnedByRun(t *tree, prefix string) (bool, error) {
+// prefixScope names the observations that show whether only the run of tree contributes to a prefix.
+type prefixScope struct {
+	tree *tree
+	// path is the prefix, relative to the run's.
+	path string
+	// The prefix has keys in these segments, and endFileIndex is that of the first file after it.
+	firstIndex, lastIndex, endFileIndex int
+	// ancestorPrefixes may have the manifest of a nested run that those segments would not show.
+	ancestorPrefixes []string
+}
+
+// findScope requires that prefix begins with that of the run.
+func (t *tree) findScope(prefix string) (_ prefixScope, isBounded bool) {
 	runPrefix := getRunPrefix(t.run)
-	path := prefix[len(runPrefix):]
-	firstIndex := t.findSegmentIndex(path)
+	scope := prefixScope{tree: t, path: prefix[len(runPrefix):]}
 	// No key contains this byte.
-	lastIndex := t.findSegmentIndex(path + "\xff")
-	if (lastIndex > firstIndex+1) || !isValidKey(prefix) {
-		return false, nil
+	scope.endFileIndex, _ = t.findFileIndex(scope.path + "\xff")
+	scope.firstIndex, scope.lastIndex = t.findSegmentIndex(scope.path), scope.endFileIndex/segmentFileCount
+	for ancestor := range runfence.ListDirectories(scope.path) {
+		fileIndex, isListed := t.findFileIndex(ancestor + runs.ManifestName)
+		// A segment omits the manifest of a nested run if t lists that as a file.
+		index := fileIndex / segmentFileCount
+		isObserved := !isListed && (scope.firstIndex <= index) && (index <= scope.lastIndex)
+		if (ancestor != "") && !isObserved {
+			scope.ancestorPrefixes = append(scope.ancestorPrefixes, runPrefix+ancestor)
+		}
 	}
-	minTime := time.Now().Add(-maxSegmentAge)
+	return scope, (scope.lastIndex-scope.firstIndex < maxExclusiveSegmentCount) && isValidKey(prefix)
+}
+
+// isOwnedByRun reports whether only the run of the scope contributes to its prefix. It sends all requests at once.
+func (n *Namespace) isOwnedByRun(scope prefixScope, required freshness) (bool, error) {
+	t := scope.tree
+	for _, prefix := range scope.ancestorPrefixes {
+		n.prefetchManifest(prefix, required)
+	}
+	for index := scope.firstIndex + 1; index <= scope.lastIndex; index++ {
+		n.segments.prefetch(t.getSegmentKey(index), required, n.newSegmentLoader(t, index))
+	}
 	isRelevant := func(otherPath string) bool {
 		directory, isManifest := strings.CutSuffix(otherPath, runs.ManifestName)
-		return strings.HasPrefix(otherPath, path) || (isManifest && strings.HasPrefix(path, directory))
+		return strings.HasPrefix(otherPath, scope.path) || (isManifest && strings.HasPrefix(scope.path, directory))
 	}
-	for index := firstIndex; index <= lastIndex; index++ {
-		observed, err := n.observeSegment(t, index, minTime)
+	for index := scope.firstIndex; index <= scope.lastIndex; index++ {
+		observed, err := n.segments.observe(t.getSegmentKey(index), required, n.newSegmentLoader(t, index))
 		if (err != nil) || observed.isTruncated || slices.ContainsFunc(observed.otherPaths, isRelevant) {
 			return false, err
 		}
 	}
-	for ancestor := range runfence.ListDirectories(path) {
-		fileIndex, isListed := t.findFileIndex(ancestor + runs.ManifestName)
-		// A segment omits the manifest of a nested run if t lists that as a file.
-		index := fileIndex / segmentFileCount
-		isObserved := !isListed && (firstIndex <= index) && (index <= lastIndex)
-		if (ancestor == "") || isObserved {
-			continue
-		}
-		nested, err := n.findRun(runPrefix+ancestor, minTime)
+	for _, prefix := range scope.ancestorPrefixes {
+		nested, err := n.findRun(prefix, required)
 		if (err != nil) || (nested != nil) {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// prepareNextListings follows a listing, whose reader probably continues with the directories in and after it.
+func (n *Namespace) prepareNextListings(scope prefixScope) {
+	t := scope.tree
+	for _, prefix := range scope.ancestorPrefixes {
+		n.refreshManifest(prefix, maxSegmentAge, 0)
+	}
+	isEqual := func(a, b segment) bool {
+		return (a.isTruncated == b.isTruncated) && slices.Equal(a.otherPaths, b.otherPaths)
+	}
+	lastIndex := min(scope.endFileIndex+segmentFileCount/2, len(t.manifest.Files)) / segmentFileCount
+	for index := scope.firstIndex; index <= lastIndex; index++ {
+		n.segments.refreshAhead(t.getSegmentKey(index), refreshPlan[segment]{
+			maxAge: maxSegmentAge, load: n.newSegmentLoader(t, index), isEqual: isEqual,
+		})
+	}
 }

@@ -3,7 +3,6 @@ package namespace
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
@@ -57,7 +56,7 @@ func (n *Namespace) pinOwnRun(directory Entry) error {
 		return nil
 	}
 	prefix := getRunPrefix(directory.run)
-	current, err := n.findRun(prefix, time.Now())
+	current, err := n.findRun(prefix, requirePresentState())
 	if err != nil {
 		return err
 	}
@@ -128,11 +127,11 @@ func (n *Namespace) assignView(parent Entry, entry *Entry) error {
 	}
 	latest, pin := n.views.findLatestView(parent.view, entry.ID.Path, nil)
 	if pin != nil {
-		minTime := time.Now().Add(-MaxObservationAge)
-		state, err := n.findManifest(entry.ID.Path, minTime)
+		required := allowAge(maxNameAge, GetKernelTimeout(parent))
+		state, err := n.findManifest(entry.ID.Path, required)
 		// Another manifest needs no class, which may take a read of its files.
 		if (err == nil) && (state.manifest.Checksum == pin.checksum) {
-			state, err = n.findRunState(entry.ID.Path, minTime)
+			state, err = n.findRunState(entry.ID.Path, required)
 		}
 		if err != nil {
 			return err
