@@ -39,9 +39,11 @@ func useObjectLayout1(options *simcluster.Options) {
 	options.Settings.ObjectLayout = protocol.ObjectLayout1
 }
 
-func (f *fixture) raiseObjectLayout() {
+func (f *fixture) raiseObjectLayout() { f.setObjectLayout(protocol.ObjectLayout2) }
+
+func (f *fixture) setObjectLayout(layout uint32) {
 	_, err := admin.UpdateSettings(f.ctx, f.NewRouter("operator"), func(settings *protocol.Settings) {
-		settings.ObjectLayout = protocol.ObjectLayout2
+		settings.ObjectLayout = layout
 	})
 	require.NoError(f.t, err)
 }

@@ -56,14 +56,19 @@ func TestInterruptedPublishDeniesNoCommittedManifest(t *testing.T) {
 		store := f.NewClient("observer")
 		directory := writeRunDirectory(t)
 		exitCodes := map[int]bool{}
-		for step := 0; !exitCodes[exitSuccess]; step++ {
+		// The round trips of a publish depend on the shards of its prefix, so one pass may miss the commit.
+		for step, passCount, delay := 0, 0, linkDelay/2; passCount < 3; step++ {
 			prefix := strconv.Itoa(step)
-			delay := time.Duration(2*step+1) * linkDelay / 2
 			exitCode := f.runInterrupted(delay, func() {}, "publish", directory, "runs/"+prefix)
 			exitCodes[exitCode] = true
 			time.Sleep(time.Second)
 			if exitCode == exitInterrupted {
 				require.NotContains(t, f.listKeys(store, prefix), client.ManifestName, "interrupted after %s", delay)
+			}
+			delay += linkDelay
+			if exitCode == exitSuccess {
+				passCount++
+				delay = linkDelay / 2
 			}
 		}
 		require.Equal(t, map[int]bool{exitInterrupted: true, exitOutcomeUnknown: true, exitSuccess: true}, exitCodes)

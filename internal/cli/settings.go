@@ -114,7 +114,7 @@ func addSettingsFlags(flags *pflag.FlagSet, settings *config.Settings) {
 	flags.Var(&settings.ScrubRate, "scrub-rate", "bytes per second that each disk may scrub")
 	flags.Uint32Var(
 		&settings.ObjectLayout, "object-layout", settings.ObjectLayout,
-		"2 encrypts new objects, for good; clients before v0.5.0 cannot read them",
+		"for good: 2 encrypts new objects (clients need v0.5.0); 3 also groups numbered files in new buckets (v0.6.0)",
 	)
 }
 

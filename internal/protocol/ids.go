@@ -8,8 +8,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 )
 
 // Encoded sizes of identifiers, in bytes.
@@ -22,14 +20,15 @@ const (
 // ControlGroupID is the Raft group that holds the cluster map. Shards are groups 0 to shard_count-1.
 const ControlGroupID GroupID = math.MaxUint32
 
-// HashKey returns the hash that selects a key's shard.
-func HashKey(bucketID BucketID, key string) uint32 {
-	return uint32(xxh3.HashStringSeed(key, uint64(bucketID)))
-}
-
-// ComputeShardID returns the shard that owns a key.
-func ComputeShardID(bucketID BucketID, key string, shardCount uint32) ShardID {
-	return ShardID(HashKey(bucketID, key) % shardCount)
+// GetRequestBucketID returns the bucket that a request or its Command names, or 0.
+func GetRequestBucketID(request any) BucketID {
+	switch message := request.(type) {
+	case *ProposeRequest:
+		return message.GetCommand().GetBucketId()
+	case interface{ GetBucketId() BucketID }:
+		return message.GetBucketId()
+	}
+	return 0
 }
 
 // AttemptID identifies one staging of one stripe. It holds, big-endian, the

@@ -1013,6 +1013,8 @@ type Handshake struct {
 	TunnelOrigin string `protobuf:"bytes,11,opt,name=tunnel_origin,json=tunnelOrigin,proto3" json:"tunnel_origin,omitempty"`
 	// The server has accepted tunnel_target or tunnel_origin, which v0.4.0 ignores.
 	IsTunnelAccepted bool `protobuf:"varint,12,opt,name=is_tunnel_accepted,json=isTunnelAccepted,proto3" json:"is_tunnel_accepted,omitempty"`
+	// The client computes the shard of a key in a bucket with sibling groups. Releases before v0.6.0 omit it.
+	SupportsSiblingGroups bool `protobuf:"varint,13,opt,name=supports_sibling_groups,json=supportsSiblingGroups,proto3" json:"supports_sibling_groups,omitempty"`
 	// v0.4.0 ignores it, and runs method with an empty message.
 	CallMessage   []byte `protobuf:"bytes,60,opt,name=call_message,json=callMessage,proto3" json:"call_message,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1129,6 +1131,13 @@ func (x *Handshake) GetTunnelOrigin() string {
 func (x *Handshake) GetIsTunnelAccepted() bool {
 	if x != nil {
 		return x.IsTunnelAccepted
+	}
+	return false
+}
+
+func (x *Handshake) GetSupportsSiblingGroups() bool {
+	if x != nil {
+		return x.SupportsSiblingGroups
 	}
 	return false
 }
@@ -1322,7 +1331,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\x04 \x01(\rR\fleaderNodeId\"2\n" +
 	"\fAnnouncement\x12\"\n" +
 	"\rled_group_ids\x18\x01 \x03(\rR\vledGroupIds\"\a\n" +
-	"\x05Empty\"\xca\x03\n" +
+	"\x05Empty\"\x82\x04\n" +
 	"\tHandshake\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x15\n" +
@@ -1338,7 +1347,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\rtunnel_target\x18\n" +
 	" \x01(\tR\ftunnelTarget\x12#\n" +
 	"\rtunnel_origin\x18\v \x01(\tR\ftunnelOrigin\x12,\n" +
-	"\x12is_tunnel_accepted\x18\f \x01(\bR\x10isTunnelAccepted\x12!\n" +
+	"\x12is_tunnel_accepted\x18\f \x01(\bR\x10isTunnelAccepted\x126\n" +
+	"\x17supports_sibling_groups\x18\r \x01(\bR\x15supportsSiblingGroups\x12!\n" +
 	"\fcall_message\x18< \x01(\fR\vcallMessageB\r\n" +
 	"\v_genesis_id\"k\n" +
 	"\x06Caller\x12\x15\n" +

@@ -203,6 +203,7 @@ func (m *Handshake) CloneVT() *Handshake {
 	r.TunnelTarget = m.TunnelTarget
 	r.TunnelOrigin = m.TunnelOrigin
 	r.IsTunnelAccepted = m.IsTunnelAccepted
+	r.SupportsSiblingGroups = m.SupportsSiblingGroups
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -544,6 +545,9 @@ func (this *Handshake) EqualVT(that *Handshake) bool {
 		return false
 	}
 	if this.IsTunnelAccepted != that.IsTunnelAccepted {
+		return false
+	}
+	if this.SupportsSiblingGroups != that.SupportsSiblingGroups {
 		return false
 	}
 	if string(this.CallMessage) != string(that.CallMessage) {
@@ -1122,6 +1126,16 @@ func (m *Handshake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.SupportsSiblingGroups {
+		i--
+		if m.SupportsSiblingGroups {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsTunnelAccepted {
 		i--
 		if m.IsTunnelAccepted {
@@ -1550,6 +1564,9 @@ func (m *Handshake) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsTunnelAccepted {
+		n += 2
+	}
+	if m.SupportsSiblingGroups {
 		n += 2
 	}
 	l = len(m.CallMessage)
@@ -3064,6 +3081,26 @@ func (m *Handshake) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTunnelAccepted = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsSiblingGroups", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsSiblingGroups = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallMessage", wireType)

@@ -61,8 +61,10 @@ func (s *Settings) Validate() error {
 			Code_INVALID_ARGUMENT, "min_fragment_size is %d bytes, expected 1 to %d", s.MinFragmentBytes,
 			MaxFragmentBytes/2,
 		)
-	case s.ObjectLayout > ObjectLayout2:
-		return Errorf(Code_INVALID_ARGUMENT, "object_layout is %d, expected 1 or 2", s.ObjectLayout)
+	case s.ObjectLayout > LatestObjectLayout:
+		return Errorf(
+			Code_INVALID_ARGUMENT, "object_layout is %d, expected 1 to %d", s.ObjectLayout, LatestObjectLayout,
+		)
 	case s.RepairBytesPerSecond == 0 || s.ScrubBytesPerSecond == 0:
 		return Errorf(
 			Code_INVALID_ARGUMENT, "repair_rate (%d) and scrub_rate (%d) must be positive", s.RepairBytesPerSecond,

@@ -8,7 +8,30 @@ const (
 	ObjectLayout1 uint32 = 1
 	// ObjectLayout2 stores encrypted spans in packs.
 	ObjectLayout2 uint32 = 2
+	// ObjectLayout3 also gives new buckets sibling groups; see HashKey. Clients of v0.5.0 cannot use those buckets.
+	ObjectLayout3 uint32 = 3
+	// LatestObjectLayout is the default of a new cluster.
+	LatestObjectLayout = ObjectLayout3
 )
+
+// ComputeMaxObjectLayout returns the latest layout that a cluster or a node at revision supports.
+func ComputeMaxObjectLayout(revision uint32) uint32 {
+	switch {
+	case revision >= Revision5:
+		return ObjectLayout3
+	case revision == Revision4:
+		return ObjectLayout2
+	}
+	return ObjectLayout1
+}
+
+// GetObjectLayoutRelease returns the first release that supports layout, which is above ObjectLayout1.
+func GetObjectLayoutRelease(layout uint32) string {
+	if layout == ObjectLayout2 {
+		return "v0.5.0"
+	}
+	return "v0.6.0"
+}
 
 // Sizes of an encrypted span, in bytes.
 const (
@@ -29,18 +52,16 @@ const (
 
 // GetEffectiveObjectLayout returns the layout of new objects. The field is 0 in the map of an upgraded cluster.
 func (s *Settings) GetEffectiveObjectLayout() uint32 {
-	if s.GetRevision() < Revision4 {
-		return ObjectLayout1
-	}
-	return max(s.ObjectLayout, ObjectLayout1)
+	return min(max(s.GetObjectLayout(), ObjectLayout1), ComputeMaxObjectLayout(s.GetRevision()))
 }
 
 // CheckObjectLayoutRevision fails if the cluster's revision does not allow layout.
 func (s *Settings) CheckObjectLayoutRevision(layout uint32) error {
-	if (layout >= ObjectLayout2) && (s.Revision < Revision4) {
+	// Validate refuses a layout above the latest one.
+	if min(layout, LatestObjectLayout) > ComputeMaxObjectLayout(s.Revision) {
 		return Errorf(Code_INVALID_ARGUMENT,
-			"object_layout %d needs revision %d, but the cluster is at revision %d; upgrade every node to v0.5.0 first",
-			layout, Revision4, s.Revision)
+			"object_layout %d needs a later revision than the cluster's, which is %d; upgrade every node to %s first",
+			layout, s.Revision, GetObjectLayoutRelease(layout))
 	}
 	return nil
 }

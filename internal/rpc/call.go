@@ -54,6 +54,11 @@ func HandleAsync[T any, Pointer messagePointer[T]](
 			call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "malformed %s request: %v", method, err))
 			return
 		}
+		err = call.connection.checkBucketLayout(Pointer(request))
+		if err != nil {
+			call.Fail(err)
+			return
+		}
 		handle(call, request)
 	}})
 }

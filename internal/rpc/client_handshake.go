@@ -51,6 +51,7 @@ func (h *clientHandshake) stageProof(address string) (err error) {
 	}
 	hello := &protocol.Handshake{ClusterId: h.options.ClusterID, KeyId: credential.KeyID, Nonce: newNonce()}
 	hello.AcceptsTiming = h.acceptsTiming
+	hello.SupportsSiblingGroups = true
 	hello.TunnelTarget = h.tunnel.target
 	hello.TunnelOrigin = h.tunnel.origin
 	hello.GenesisId = new(readGenesisID(h.options.GetGenesisID))

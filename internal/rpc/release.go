@@ -47,3 +47,14 @@ func (h *clientHandshake) checkServerRelease(acceptance *protocol.Handshake) err
 	}
 	return newRefusal(message)
 }
+
+// checkBucketLayout fails for a request on a bucket with sibling groups from a client before v0.6.0, which would
+// compute other shards for its keys. To that client, the code means neither an absent object nor a transient error.
+func (c *serverConnection) checkBucketLayout(request Message) error {
+	if c.supportsSiblingGroups || !protocol.GetRequestBucketID(request).HasSiblingGroups() {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+		"the bucket has object layout %d, which this client cannot use; upgrade the client to v0.6.0 or later",
+		protocol.ObjectLayout3)
+}

@@ -20,18 +20,22 @@ func newHello(keyID string) *protocol.Handshake {
 
 // dialWithoutGenesisID runs the handshake of v0.3.0 on a plain connection.
 func (f *fixture) dialWithoutGenesisID(t *testing.T, keyID string) (io.ReadWriter, error) {
+	hello := newHello(keyID)
+	hello.GenesisId = nil
+	return f.dialWithHello(t, hello)
+}
+
+func (f *fixture) dialWithHello(t *testing.T, hello *protocol.Handshake) (io.ReadWriter, error) {
 	conn, err := f.poolOptions.Network.Dial(t.Context(), f.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	hello := newHello(keyID)
-	hello.GenesisId = nil
 	challenge, err := exchangeHandshake(conn, hello)
 	if err != nil {
 		return nil, err
 	}
 	transcript, err := buildTranscript(conn, hello, challenge.Nonce)
 	require.NoError(t, err)
-	proof := computeProof(newCredential(keyID).Secret, clientProofLabel, transcript)
+	proof := computeProof(newCredential(hello.KeyId).Secret, clientProofLabel, transcript)
 	_, err = exchangeHandshake(conn, &protocol.Handshake{Proof: proof})
 	return conn, err
 }
@@ -57,6 +61,44 @@ func TestNodeWithoutGenesisIDReachesOnlyRecoveryMethods(t *testing.T) {
 			require.NoError(t, err)
 			time.Sleep(time.Second)
 			require.Len(t, calls, expectedCallCount, method)
+		}
+	})
+}
+
+func TestEarlierClientReachesNoBucketWithSiblingGroups(t *testing.T) {
+	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
+		HandleAsync(f.server, protocol.Method_LOOKUP, AccessKey, func(call *Call, _ *protocol.LookupRequest) {
+			call.Reply(nil)
+		})
+		HandleAsync(f.server, protocol.Method_PROPOSE, AccessKey, func(call *Call, _ *protocol.ProposeRequest) {
+			call.Reply(nil)
+		})
+		for _, test := range []struct {
+			keyID       string
+			isSupported bool
+			bucketID    protocol.BucketID
+			isRefused   bool
+		}{
+			{"admin", false, 1, false},
+			{"admin", false, protocol.SiblingGroupFlag | 1, true},
+			{protocol.NodeKeyID, false, protocol.SiblingGroupFlag | 1, true},
+			{"admin", true, protocol.SiblingGroupFlag | 1, false},
+		} {
+			for method, request := range map[protocol.Method]Message{
+				protocol.Method_LOOKUP:  &protocol.LookupRequest{BucketId: test.bucketID},
+				protocol.Method_PROPOSE: &protocol.ProposeRequest{Command: &protocol.Command{BucketId: test.bucketID}},
+			} {
+				hello := newHello(test.keyID)
+				hello.SupportsSiblingGroups = test.isSupported
+				stream, err := f.dialWithHello(t, hello)
+				require.NoError(t, err)
+				frame := encodeFrame(t, prefix{kind: kindRequest, method: method, callID: 1}, request, nil)
+				_, err = stream.Write(frame)
+				require.NoError(t, err)
+				reply, err := (&frameReader{stream: stream}).readPrefix()
+				require.NoError(t, err)
+				require.Equal(t, test.isRefused, reply.kind == kindError, "%s %+v", method, test)
+			}
 		}
 	})
 }

@@ -49,10 +49,11 @@ type serverConnection struct {
 	usage *keyUsage
 	// reservation is set together with usage.
 	reservation connlimit.Reservation[string]
-	// acceptsTiming, clientGenesisID and omitsGenesisID are constant once the first frame is read.
-	acceptsTiming   bool
-	clientGenesisID uint64
-	omitsGenesisID  bool
+	// The fields from acceptsTiming to supportsSiblingGroups are constant once the first frame is read.
+	acceptsTiming         bool
+	clientGenesisID       uint64
+	omitsGenesisID        bool
+	supportsSiblingGroups bool
 	// tunnel has a target if this server is the connection's forwarder, and an origin if it is the target.
 	tunnel tunnelRequest
 
@@ -168,6 +169,7 @@ func (c *serverConnection) authenticateClient(ctx context.Context, stream io.Rea
 		return nil, err
 	}
 	c.acceptsTiming = hello.AcceptsTiming
+	c.supportsSiblingGroups = hello.SupportsSiblingGroups
 	if hello.CallId != 0 {
 		// A method has 16 bits, as in a frame.
 		c.embeddedCall = &prefix{kind: kindRequest, method: protocol.Method(uint16(hello.Method)), callID: hello.CallId}

@@ -22,7 +22,7 @@ import (
 )
 
 // runsBucketID belongs to the fixture's only bucket.
-const runsBucketID = 1
+const runsBucketID = protocol.SiblingGroupFlag | 1
 
 var (
 	readGrant   = admin.Grant{Bucket: "runs", Prefix: "seq1", CanRead: true}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
 )
 
@@ -32,6 +33,8 @@ type topology struct {
 	// hasFlash makes the first mounted disk flash that is always due for demotion, and the others hard disks.
 	hasFlash bool
 	isTLS    bool
+	// objectLayout decides whether the numbered files of a run share a shard.
+	objectLayout uint32
 	// grown, if set, is the redundancy to which the cluster changes under the faults, and from which it returns.
 	grown *redundancy
 }
@@ -80,6 +83,8 @@ func (o Options) getTopology() topology {
 	shape.shardCount = cmp.Or(o.ShardCount, shape.shardCount)
 	isOddRepetition := (o.Seed/uint64(len(topologies)))%2 == 1
 	shape.hasFlash = isOddRepetition && shape.mountedDiskCount > 1
+	// The modulus is coprime to those of the other choices.
+	shape.objectLayout = protocol.ObjectLayout3 - uint32((o.Seed%11)%2)
 	return shape
 }
 
@@ -91,6 +96,7 @@ func (o Options) hasDirectClient() bool { return o.Seed%4 == 3 }
 func (o Options) auditsReads() bool { return o.Seed%2 == 0 }
 
 func (t topology) applyTo(settings *config.Settings) {
+	settings.ObjectLayout = t.objectLayout
 	settings.ShardCount = t.shardCount
 	settings.ReplicaCount = t.replicaCount
 	settings.DataFragments = t.dataFragments
@@ -112,8 +118,9 @@ func shortenTimers(settings *config.Settings, lease time.Duration, includesReten
 
 func (t topology) String() string {
 	return fmt.Sprintf("%d metadata servers, %d shards, %d replicas, %d storage servers with %d disks, %d racks, "+
-		"%d zones, %d+%d, TLS %t, flash %t", t.metadataCount, t.shardCount, t.replicaCount, t.storageCount,
-		max(t.mountedDiskCount, 1), t.rackCount, t.zoneCount, t.dataFragments, t.parityFragments, t.isTLS, t.hasFlash)
+		"%d zones, %d+%d, TLS %t, flash %t, object layout %d", t.metadataCount, t.shardCount, t.replicaCount,
+		t.storageCount, max(t.mountedDiskCount, 1), t.rackCount, t.zoneCount, t.dataFragments, t.parityFragments,
+		t.isTLS, t.hasFlash, t.objectLayout)
 }
 
 // serverList is the operator's inventory. It gives each new server its name, address, rack and directories.

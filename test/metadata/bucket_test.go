@@ -153,7 +153,7 @@ func TestRefusedBucketDeletionAffectsNoOtherShard(t *testing.T) {
 		findKey := func(shardID protocol.ShardID) string {
 			for keyIndex := 0; ; keyIndex++ {
 				key := fmt.Sprint("key-", keyIndex)
-				if protocol.ComputeShardID(1, key, 5) == shardID {
+				if protocol.ComputeShardID(f.bucketID, key, 5) == shardID {
 					return key
 				}
 			}

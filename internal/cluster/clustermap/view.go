@@ -241,8 +241,9 @@ func (v *View) Groups() []*protocol.Group { return v.groups.records }
 // Bucket returns the bucket with the given ID, even if it is deleted.
 func (v *View) Bucket(id protocol.BucketID) *protocol.Bucket {
 	records := v.buckets.records
-	if int(id-1) < len(records) && records[id-1].Id == id {
-		return records[id-1]
+	index := id.GetSequence() - 1
+	if (int(index) < len(records)) && (records[index].Id == id) {
+		return records[index]
 	}
 	return v.buckets.get(id)
 }

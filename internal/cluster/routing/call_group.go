@@ -302,13 +302,7 @@ func (c *groupCall) checkBucket() error {
 	if c.lastError == nil || protocol.GetCode(c.lastError) != protocol.Code_STALE_MAP || view == nil {
 		return nil
 	}
-	var bucketID protocol.BucketID
-	switch message := c.request.Message.(type) {
-	case *protocol.ProposeRequest:
-		bucketID = message.GetCommand().GetBucketId()
-	case interface{ GetBucketId() protocol.BucketID }:
-		bucketID = message.GetBucketId()
-	}
+	bucketID := protocol.GetRequestBucketID(c.request.Message)
 	if view.IsBucketDeleted(bucketID) {
 		return protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket ID %d was deleted", bucketID)
 	}

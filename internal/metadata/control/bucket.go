@@ -49,12 +49,33 @@ func listChangedBuckets(before, after []*protocol.Bucket) (changed []*protocol.B
 	return changed
 }
 
-// getNextBucketID never repeats an ID, because the record with the highest ID is never dropped.
-func getNextBucketID(buckets []*protocol.Bucket) protocol.BucketID {
-	if len(buckets) == 0 {
-		return 1
+// findHighestBucket returns the record with the highest sequence, or nil. After a recovery, it may not be the last.
+func findHighestBucket(buckets []*protocol.Bucket) (highest *protocol.Bucket) {
+	for _, bucket := range buckets {
+		if bucket.Id.GetSequence() >= highest.GetId().GetSequence() {
+			highest = bucket
+		}
 	}
-	return buckets[len(buckets)-1].Id + 1
+	return highest
+}
+
+// getNextBucketID never repeats an ID, because the record with the highest sequence is never dropped.
+func (d *draft) getNextBucketID() protocol.BucketID {
+	id := findHighestBucket(d.Buckets).GetId().GetSequence() + 1
+	if d.Settings.GetEffectiveObjectLayout() >= protocol.ObjectLayout3 {
+		id |= protocol.SiblingGroupFlag
+	}
+	return id
+}
+
+// setBucket inserts bucket into buckets, or replaces the record with its ID.
+func setBucket(buckets []*protocol.Bucket, bucket *protocol.Bucket) []*protocol.Bucket {
+	index, isFound := searchBuckets(buckets, bucket.Id)
+	if !isFound {
+		return slices.Insert(buckets, index, bucket)
+	}
+	buckets[index] = bucket
+	return buckets
 }
 
 // computePrunedEpoch returns a pruned_epoch that leaves fewer than maxPrunableBuckets tombstones.
@@ -75,19 +96,14 @@ func (d *draft) computePrunedEpoch() uint64 {
 // addBucket inserts bucket or replaces the tombstone with its ID, and drops old tombstones if there are many.
 func (d *draft) addBucket(bucket *protocol.Bucket) error {
 	prunedEpoch := d.computePrunedEpoch()
-	buckets := clustermap.PruneBuckets(d.Buckets, prunedEpoch)
-	index, isFound := searchBuckets(buckets, bucket.Id)
-	if isFound {
-		buckets[index] = bucket
-	} else {
-		buckets = slices.Insert(buckets, index, bucket)
-	}
-	if getNextBucketID(buckets) < getNextBucketID(d.Buckets) {
-		// The new epoch exempts the tombstone with the highest ID from pruning.
-		highest := d.Buckets[len(d.Buckets)-1].CloneVT()
+	buckets := setBucket(clustermap.PruneBuckets(d.Buckets, prunedEpoch), bucket)
+	highest := findHighestBucket(d.Buckets)
+	if findHighestBucket(buckets).GetId().GetSequence() < highest.GetId().GetSequence() {
+		// The new epoch exempts the tombstone with the highest sequence from pruning.
+		highest = highest.CloneVT()
 		highest.DeletionEpoch = highest.GetLastDeletionEpoch()
 		highest.Epoch = d.Epoch
-		buckets = append(buckets, highest)
+		buckets = setBucket(buckets, highest)
 	}
 	previousBuckets := d.Buckets
 	d.Buckets = buckets
@@ -158,7 +174,7 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 		return protocol.Errorf(protocol.Code_BUCKET_EXISTS, "bucket %q already exists", request.Name)
 	}
 	bucket := &protocol.Bucket{
-		Id: getNextBucketID(d.Buckets), Name: request.Name, IsWriteOnce: request.IsWriteOnce,
+		Id: d.getNextBucketID(), Name: request.Name, IsWriteOnce: request.IsWriteOnce,
 		RequestId: request.RequestId, IsRangeGuardDisabled: request.IsRangeGuardDisabled,
 		// Mirrors and watch cursors distinguish the buckets of one name by this time, so it increases with any clock.
 		CreatedUnixMs: max(nowUnixMs, latest.GetCreatedUnixMs()+1),

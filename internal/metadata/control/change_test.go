@@ -12,7 +12,7 @@ import (
 )
 
 // testBucketID is the first bucket that a test creates.
-const testBucketID = 1
+const testBucketID = protocol.SiblingGroupFlag | 1
 
 func (f *mapFixture) createBucket(request *protocol.CreateBucketRequest) error {
 	return f.commit(func(d *draft) error { return d.createBucket(request, 1) })
@@ -66,7 +66,7 @@ func TestDuplicateCreationDoesNotRestoreDeletedBucket(t *testing.T) {
 	require.NoError(
 		t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{3}, KnownEpoch: f.Epoch()}),
 	)
-	require.EqualValues(t, 1, f.BucketByName("runs").Id)
+	require.Equal(t, testBucketID, f.BucketByName("runs").Id)
 }
 
 func TestWriteOnceBucketNameIsNeverReused(t *testing.T) {
@@ -89,17 +89,18 @@ func TestDeletionIgnoresResultsOfEarlierGenerations(t *testing.T) {
 
 	f.advanceDeletion(sealGeneration, roundRefused)
 	f.advanceDeletion(sealGeneration, roundSucceeded)
-	require.False(t, f.Bucket(1).IsDeleted)
+	require.False(t, f.Bucket(testBucketID).IsDeleted)
 	f.advanceDeletion(sealGeneration+1, roundSucceeded)
 
 	f.beginDeletion(knownEpoch)
-	require.False(t, isDeletionInProgress(f.Bucket(1)), "a duplicate of the refused request started another deletion")
+	require.False(t, isDeletionInProgress(f.Bucket(testBucketID)),
+		"a duplicate of the refused request started another deletion")
 
 	require.Equal(t, sealGeneration+2, f.beginDeletion(f.Epoch()))
 	f.advanceDeletion(sealGeneration, roundSucceeded)
-	require.False(t, f.Bucket(1).IsDeleted)
+	require.False(t, f.Bucket(testBucketID).IsDeleted)
 	f.advanceDeletion(sealGeneration+2, roundSucceeded)
-	require.True(t, f.Bucket(1).IsDeleted)
+	require.True(t, f.Bucket(testBucketID).IsDeleted)
 }
 
 func TestUnsealingFromRevision0EndsOnlyWithItsGeneration(t *testing.T) {
@@ -110,10 +111,10 @@ func TestUnsealingFromRevision0EndsOnlyWithItsGeneration(t *testing.T) {
 		d.Buckets[0].SealGeneration = 2
 	})
 	f.advanceDeletion(1, roundSucceeded)
-	require.True(t, f.Bucket(1).IsUnsealing)
+	require.True(t, f.Bucket(testBucketID).IsUnsealing)
 	f.advanceDeletion(2, roundSucceeded)
-	require.False(t, isDeletionInProgress(f.Bucket(1)))
-	require.False(t, f.Bucket(1).IsDeleted)
+	require.False(t, isDeletionInProgress(f.Bucket(testBucketID)))
+	require.False(t, f.Bucket(testBucketID).IsDeleted)
 }
 
 func TestBucketCountIsLimited(t *testing.T) {

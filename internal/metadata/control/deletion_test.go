@@ -37,7 +37,7 @@ func TestNameDeletedBeforeUpgradeKeepsItsID(t *testing.T) {
 	})
 	deletionEpoch := f.Epoch()
 	bucket := f.createRunsBucket()
-	require.EqualValues(t, 1, bucket.Id)
+	require.Equal(t, testBucketID, bucket.Id)
 	require.EqualValues(t, 2, bucket.SealGeneration)
 	require.Equal(t, deletionEpoch, bucket.DeletionEpoch)
 }
@@ -46,9 +46,9 @@ func TestDuplicateDeletionDoesNotDeleteRecreatedBucket(t *testing.T) {
 	f := newBucketFixture(t)
 	knownEpoch := f.Epoch()
 	f.advanceDeletion(f.beginDeletion(knownEpoch), roundSucceeded)
-	require.EqualValues(t, 1, f.createRunsBucket().Id)
+	require.Equal(t, testBucketID, f.createRunsBucket().Id)
 	f.beginDeletion(knownEpoch)
-	require.False(t, isDeletionInProgress(f.Bucket(1)))
+	require.False(t, isDeletionInProgress(f.Bucket(testBucketID)))
 }
 
 func TestDeletionIsRetriedAfterFailureButNotAfterRefusal(t *testing.T) {
@@ -56,18 +56,18 @@ func TestDeletionIsRetriedAfterFailureButNotAfterRefusal(t *testing.T) {
 	knownEpoch := f.Epoch()
 	for _, result := range []roundResult{roundFailed, roundRefused} {
 		generation := f.beginDeletion(knownEpoch)
-		require.True(t, f.Bucket(1).IsSealing)
+		require.True(t, f.Bucket(testBucketID).IsSealing)
 		f.advanceDeletion(generation, result)
-		require.False(t, isDeletionInProgress(f.Bucket(1)))
-		require.Greater(t, f.Bucket(1).SealGeneration, generation)
+		require.False(t, isDeletionInProgress(f.Bucket(testBucketID)))
+		require.Greater(t, f.Bucket(testBucketID).SealGeneration, generation)
 	}
 	f.beginDeletion(knownEpoch)
-	require.False(t, isDeletionInProgress(f.Bucket(1)))
+	require.False(t, isDeletionInProgress(f.Bucket(testBucketID)))
 }
 
 func TestNameGetsNewIDIfAnEarlierReleaseRetiredItsID(t *testing.T) {
 	f := newBucketFixture(t)
 	f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
 	f.changeDraft(func(d *draft) { d.Buckets[0].IsIdRetired = true })
-	require.EqualValues(t, 2, f.createRunsBucket().Id, "a recovered shard may still hold objects under ID 1")
+	require.Equal(t, testBucketID+1, f.createRunsBucket().Id, "a recovered shard may still hold objects under its ID")
 }

@@ -12,7 +12,7 @@ func TestRequestForCurrentValueRefusesLateChange(t *testing.T) {
 	setters := map[string]func(d *draft, value bool, known *protocol.ClusterMap) error{
 		"bucket": func(d *draft, value bool, known *protocol.ClusterMap) error {
 			return d.updateBucket(&protocol.UpdateBucketRequest{
-				BucketId: 1, KnownEpoch: known.Epoch, IsRangeGuardDisabled: &value,
+				BucketId: testBucketID, KnownEpoch: known.Epoch, IsRangeGuardDisabled: &value,
 			})
 		},
 		"settings": func(d *draft, value bool, known *protocol.ClusterMap) error {
@@ -62,11 +62,11 @@ func TestBucketUpdateWaitsForDeletionInProgress(t *testing.T) {
 	f := newDrainFixture(t)
 	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{1}}))
 	require.NoError(t, f.commit(func(d *draft) error {
-		_, err := d.beginDeletion(1, d.base.Epoch)
+		_, err := d.beginDeletion(testBucketID, d.base.Epoch)
 		return err
 	}))
 	err := f.commit(func(d *draft) error {
-		return d.updateBucket(&protocol.UpdateBucketRequest{BucketId: 1, KnownEpoch: d.base.Epoch})
+		return d.updateBucket(&protocol.UpdateBucketRequest{BucketId: testBucketID, KnownEpoch: d.base.Epoch})
 	})
 	require.Equal(t, protocol.Code_UNAVAILABLE, protocol.GetCode(err))
 }

@@ -10,7 +10,7 @@ import (
 // setInitialObjectLayout follows the raiseRevision of a genesis. The default is the latest layout that the metadata
 // servers support.
 func (d *draft) setInitialObjectLayout() {
-	d.Settings.ObjectLayout = cmp.Or(d.Settings.ObjectLayout, protocol.ObjectLayout2)
+	d.Settings.ObjectLayout = cmp.Or(d.Settings.ObjectLayout, protocol.LatestObjectLayout)
 	d.Settings.ObjectLayout = d.Settings.GetEffectiveObjectLayout()
 }
 
@@ -26,11 +26,12 @@ func (d *draft) chooseObjectLayout(requested uint32) (uint32, error) {
 	}
 	// A revision counts only metadata servers, but storage servers and gateways must support the layout too.
 	index := slices.IndexFunc(d.Nodes, func(node *protocol.Node) bool {
-		return (node.State != stateRemoved) && (node.Revision < protocol.Revision4)
+		return (node.State != stateRemoved) && (requested > protocol.ComputeMaxObjectLayout(node.Revision))
 	})
 	if index >= 0 {
 		return 0, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-			"object_layout %d needs v0.5.0 on every node; upgrade or remove node %q", requested, d.Nodes[index].Name)
+			"object_layout %d needs %s on every node; upgrade or remove node %q",
+			requested, protocol.GetObjectLayoutRelease(requested), d.Nodes[index].Name)
 	}
 	return requested, d.Settings.CheckObjectLayoutRevision(requested)
 }
@@ -38,9 +39,10 @@ func (d *draft) chooseObjectLayout(requested uint32) (uint32, error) {
 // checkObjectLayout refuses a node that does not support the cluster's object layout.
 func (d *draft) checkObjectLayout(node *protocol.Node) error {
 	layout := d.Settings.GetEffectiveObjectLayout()
-	if (layout >= protocol.ObjectLayout2) && (node.Revision < protocol.Revision4) {
+	if layout > protocol.ComputeMaxObjectLayout(node.Revision) {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"node %q does not support the cluster's object_layout %d; install v0.5.0 or later", node.Name, layout)
+			"node %q does not support the cluster's object_layout %d; install %s or later",
+			node.Name, layout, protocol.GetObjectLayoutRelease(layout))
 	}
 	return nil
 }

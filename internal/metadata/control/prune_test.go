@@ -49,11 +49,11 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 	})
 	staleView := machine.View()
 	commitDraft(func(d *draft) {
-		deleteBucket(d, 1)
-		deleteBucket(d, 2)
+		deleteBucket(d, testBucketID)
+		deleteBucket(d, testBucketID+1)
 	})
-	lastID := protocol.BucketID(3)
-	for lastID <= MaxBucketCount {
+	lastID := testBucketID + 2
+	for lastID < testBucketID+MaxBucketCount {
 		commitDraft(func(d *draft) {
 			for range 500 {
 				lastID++
@@ -78,7 +78,7 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 	for _, other := range []*clustermap.View{updatedView, restored.View()} {
 		require.True(t, view.Delta(0).EqualVT(other.Delta(0)))
 		require.Nil(t, other.BucketByName("first"))
-		require.True(t, other.IsBucketDeleted(1))
+		require.True(t, other.IsBucketDeleted(testBucketID))
 		require.False(t, other.IsBucketDeleted(other.BucketByName("kept").Id))
 	}
 	d := newDraft(view.Delta(0))
@@ -89,7 +89,7 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 	)
 
 	// Pruned names get their IDs back. That prunes every other tombstone, except the one with the highest ID.
-	for id := protocol.BucketID(4); id < 2*maxPrunableBuckets; {
+	for id := testBucketID + 3; id < testBucketID+2*maxPrunableBuckets-1; {
 		commitDraft(func(d *draft) {
 			for range 500 {
 				name := fmt.Sprint("bucket-", id)

@@ -72,8 +72,8 @@ func (d *draft) skipLostIDs() {
 			Id: protocol.DiskID(len(d.Disks) + 1), NodeId: nodeID, State: stateRemoved,
 		})
 	}
-	bucketID := getNextBucketID(d.Buckets) + skippedBucketIDCount
-	d.Buckets = append(d.Buckets, &protocol.Bucket{
+	bucketID := d.getNextBucketID() + skippedBucketIDCount
+	d.Buckets = setBucket(d.Buckets, &protocol.Bucket{
 		Id: bucketID, Name: fmt.Sprint("#", bucketID), IsDeleted: true, DeletionEpoch: d.Epoch,
 	})
 }

@@ -177,7 +177,8 @@ func (s *keySpace) newGroupLocked(parent *bucket) *group {
 	created := &group{bucket: parent, prefix: fmt.Sprintf("%s%07d/", s.prefix, s.groupCount)}
 	created.repeatsContent = s.groupCount%3 == 0
 	for index := range created.keys {
-		k := &key{name: fmt.Sprintf("%sk%d", created.prefix, index), group: created}
+		// A numbered name would put the keys of a group into one shard.
+		k := &key{name: fmt.Sprintf("%sk%c", created.prefix, 'a'+index), group: created}
 		k.resetHistory()
 		created.keys[index] = k
 		s.keysByName.Store(k.name, k)

@@ -23,6 +23,7 @@ const (
 )
 
 // runFilePaths holds the files that a run may have. They are enough for some to share a shard, and so a pack.
+// In object layout 3, the numbered ones are two sibling groups.
 var runFilePaths = []string{
 	"_SUCCESS", "report",
 	dataDirectory + "/1", dataDirectory + "/2", dataDirectory + "/lane/3", dataDirectory + "/lane/4",

@@ -60,7 +60,7 @@ func (w *Workload) startWatchers(random *rand.Rand) {
 	w.watchers.members = []*watcher{
 		{name: "continuous watcher", bucket: w.buckets.shared},
 		{name: "intermittent watcher", bucket: w.buckets.shared, isIntermittent: true},
-		{name: "rewinding watcher", bucket: w.buckets.shared, suffix: "/k1", isIntermittent: true, rewindsCursor: true},
+		{name: "rewinding watcher", bucket: w.buckets.shared, suffix: "/kb", isIntermittent: true, rewindsCursor: true},
 		{name: "write-once watcher", bucket: w.buckets.writeOnce, isIntermittent: true},
 	}
 	for _, member := range w.watchers.members {
