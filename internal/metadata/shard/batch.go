@@ -58,6 +58,9 @@ func (t *transaction) prepareBatchReads() {
 	}
 	lastKey := t.command.GetMember(memberCount - 1).Key
 	t.openCursor(t.makeVersionBounds(t.command.BucketId, t.command.GetMember(0).Key, lastKey))
+	if t.command.IsWriteOnce && (t.command.GetPack() != nil) {
+		t.openMemberCursor(func(key string) rowKey { return t.makeTombstoneKey(t.command.BucketId, key) })
+	}
 	writeID := t.command.GetWrite().GetId()
 	issuedUnixMs, isV7 := protocol.ParseUUIDv7Time(writeID)
 	if !isV7 || (issuedUnixMs >= t.recentWrites.firstUnixMs) {
@@ -69,14 +72,23 @@ func (t *transaction) prepareBatchReads() {
 	t.recentWrites.trackPrefix(writeID)
 }
 
+// openMemberCursor is openKeyCursor for the members of the command, until finishBatchReads.
+func (t *transaction) openMemberCursor(makeRowKey func(key string) rowKey) {
+	if !t.usesPointReads {
+		memberCount := t.command.CountMembers()
+		t.openKeyCursor(memberCount, t.command.Key, t.command.GetMember(memberCount-1).Key, makeRowKey)
+	}
+}
+
 func (t *transaction) finishBatchReads() {
-	t.closeCursor()
+	t.closeCursors()
 	t.recentWrites.trackPrefix(nil)
 }
 
 // detectNewKeys precedes the members of a batch that commits. A new run has no key between those of a pack.
 func (t *transaction) detectNewKeys() {
-	t.hasOnlyNewKeys = (t.cursor.iterator != nil) && !t.cursor.iterator.Valid()
+	cursor := t.findCursor(t.makeVersionKey(t.command.BucketId, t.command.Key))
+	t.hasOnlyNewKeys = (cursor != nil) && !cursor.iterator.Valid()
 }
 
 // makeVersionBounds returns the range of the rows from firstKey up to and including lastKey.

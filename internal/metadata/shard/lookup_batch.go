@@ -33,6 +33,11 @@ func (s *Shard) LookupBatch(
 		if request.IncludesMetadata || request.IncludesRemovals {
 			removalMark = r.readRemovalMark()
 		}
+		if request.DetectsTombstones {
+			makeRowKey := func(key string) rowKey { return r.makeTombstoneKey(request.BucketId, key) }
+			r.openKeyCursor(len(keys), keys[0], keys[len(keys)-1], makeRowKey)
+			defer r.closeCursors()
+		}
 		for index, version := range r.readVersions(request.BucketId, keys) {
 			result := lookups[index].Result
 			if request.IncludesRemovals {

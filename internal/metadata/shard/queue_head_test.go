@@ -12,12 +12,11 @@ func TestTickReadsNoQueueWithoutDueRows(t *testing.T) {
 	r.putObject("key")
 	r.openIntentFor("file")
 	r.applyTick(1)
-	require.NoError(t, r.db.Flush())
-	r.remainingReadCount.Store(0)
-	tick := r.beginTransaction()
-	tick.collectGarbage()
-	tick.expireTimers(queueStageTimers, MaxTickElapsedMs)
-	require.Zero(t, -r.remainingReadCount.Load(), "file reads")
+	require.Zero(t, r.countFileReads(func() {
+		tick := r.beginTransaction()
+		tick.collectGarbage()
+		tick.expireTimers(queueStageTimers, MaxTickElapsedMs)
+	}))
 }
 
 func TestQueueHeadKeepsLowestPosition(t *testing.T) {

@@ -7,17 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/base/invariants"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // chooseKeys returns a subset of 40 keys in ascending order, which is not empty.
 func chooseKeys(random *rand.Rand) []string {
 	first := random.IntN(20)
-	keys := []string{fmt.Sprintf("key-%02d", first)}
+	keys := []string{fmt.Sprintf("run/%02d", first)}
 	share := random.Float64()
 	for index := first + 1; index < 40; index++ {
 		if random.Float64() < share {
-			keys = append(keys, fmt.Sprintf("key-%02d", index))
+			keys = append(keys, fmt.Sprintf("run/%02d", index))
 		}
 	}
 	return keys
@@ -25,7 +26,7 @@ func chooseKeys(random *rand.Rand) []string {
 
 func (r *replica) newRandomCommand(random *rand.Rand) *protocol.Command {
 	keys := chooseKeys(random)
-	switch random.IntN(7) {
+	switch random.IntN(9) {
 	case 0:
 		return r.newPut(keys[0])
 	case 1:
@@ -39,6 +40,10 @@ func (r *replica) newRandomCommand(random *rand.Rand) *protocol.Command {
 			batch.Members = append(batch.Members, &protocol.RenewMember{Key: key, Version: version})
 		}
 		return newCommand(keys[0], batch)
+	case 4:
+		return r.newStagePack(keys...)
+	case 5:
+		return r.newCommitMembers(keys...)
 	}
 	command := r.newCommitPack(keys...)
 	for _, member := range command.GetCommitPack().Members {
@@ -48,7 +53,7 @@ func (r *replica) newRandomCommand(random *rand.Rand) *protocol.Command {
 }
 
 func TestSharedReadsEqualPointReads(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(5) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		shared, plain := newReplica(t), newReplica(t)
 		plain.shard.usesPointReads = true
@@ -56,6 +61,7 @@ func TestSharedReadsEqualPointReads(t *testing.T) {
 			shared.setPolicy(versioningDisabled, shortRetentionMs)
 			plain.setPolicy(versioningDisabled, shortRetentionMs)
 		}
+		shared.isWriteOnce = seed == 1
 		// Each command may be applied late, and more than once.
 		var commands []*protocol.Command
 		for range 120 {
@@ -92,7 +98,7 @@ func TestCursorSeesWritesAndEarlierKeys(t *testing.T) {
 	r.requireSuccess(r.newInlinePack("a", "b", "c", "d"))
 	entry := r.beginTransaction()
 	entry.openCursor(entry.makeVersionBounds(testBucketID, "a", "d"))
-	defer entry.closeCursor()
+	defer entry.closeCursors()
 	require.NotNil(t, entry.getVersion(testBucketID, "b"))
 	require.NotNil(t, entry.getVersion(testBucketID, "a"))
 	entry.deleteRow(entry.makeVersionKey(testBucketID, "c"))
@@ -107,7 +113,7 @@ func TestCursorReturnsReadErrors(t *testing.T) {
 	r.requireReadErrorsAreReturned(keys, func() ([]string, error) {
 		return runSnapshotQuery(r.shard, r.db, func(rows *reader) (contents []string, _ error) {
 			rows.openCursor(rows.makeVersionBounds(testBucketID, "a", "d"))
-			defer rows.closeCursor()
+			defer rows.closeCursors()
 			for _, key := range keys {
 				contents = append(contents, string(rows.getVersion(testBucketID, key).GetInlineData()))
 			}
@@ -125,4 +131,38 @@ func TestReleasedPackIsReadAgainAfterItsDeletion(t *testing.T) {
 	require.NotNil(t, entry.findReleasedPack(packID))
 	entry.dropAttempt(packID)
 	require.Nil(t, entry.findReleasedPack(packID))
+}
+
+// countFileReads returns the reads of use, after a flush.
+func (r *faultyReplica) countFileReads(use func()) int64 {
+	require.NoError(r.t, r.db.Flush())
+	r.remainingReadCount.Store(0)
+	use()
+	return -r.remainingReadCount.Load()
+}
+
+func TestBatchOfNewKeysMakesNoReadForEachKey(t *testing.T) {
+	const keyCount = 100
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("run/%03d", index)
+	}
+	for name, use := range map[string]func(*faultyReplica){
+		"stage":  func(r *faultyReplica) { r.stageMembers(keys...) },
+		"commit": func(r *faultyReplica) { r.requireSuccess(r.newInlinePack(keys...)) },
+		"lookup": func(r *faultyReplica) {
+			_, err := r.lookUpBatch(keys...)
+			require.NoError(r.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if invariants.Enabled && (name == "commit") {
+				t.Skip("the assertions read each written row")
+			}
+			r := newFaultyReplica(t)
+			r.isWriteOnce = true
+			r.stageMembers("run/!", "run/z")
+			require.Less(t, r.countFileReads(func() { use(r) }), int64(keyCount/2))
+		})
+	}
 }

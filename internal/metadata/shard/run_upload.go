@@ -266,6 +266,7 @@ func (t *transaction) applyStagePack(pack *protocol.CommitPack) *protocol.Error 
 		t.saveAttempt(&row.Attempt{Stripe: stripe})
 	}
 	runUploadID := t.renewRunUpload()
+	t.openMemberCursor(func(key string) rowKey { return t.makeMemberKey(runUploadID, key) })
 	for _, member := range pack.Members {
 		content := &protocol.Object{Size: member.Object.Size, Checksum: member.Object.Checksum}
 		content.Crc64 = member.Object.Crc64

@@ -30,7 +30,7 @@ type reader struct {
 	source pebble.Reader
 	// cache is nil if source is a snapshot.
 	cache         *rowCache
-	cursor        rowCursor
+	cursors       []*rowCursor
 	isTransaction bool
 	err           error
 }
@@ -45,8 +45,9 @@ func (r *reader) recordError(err error) {
 
 // getRow reports whether key exists, and decodes its value into value unless that is nil.
 func (r *reader) getRow(key rowKey, value message) bool {
-	if r.cursor.coversKey(key) {
-		return r.getCursorRow(key, value)
+	cursor := r.findCursor(key)
+	if cursor != nil {
+		return r.getCursorRow(cursor, key, value)
 	}
 	if r.cache != nil && isCachedTable(r.getTable(key)) {
 		return r.getCachedRow(key, value)
@@ -154,7 +155,7 @@ func (t *transaction) updateCaches(key rowKey, value []byte, exists bool) {
 	} else if invariants.Enabled {
 		t.newChecker().checkRowDeletion(key)
 	}
-	t.cursor.excludeKey(key)
+	t.excludeFromCursors(key)
 	table := t.getTable(key)
 	if (table == tableAttempts) || (table == tablePackLocations) {
 		clear(t.releasedPacks)
@@ -172,7 +173,7 @@ func (t *transaction) updateCaches(key rowKey, value []byte, exists bool) {
 // describeWrite returns the content of a written row's slot. The rows of a large batch would only evict each other,
 // so they share one value, which caches none of them.
 func (t *transaction) describeWrite(key rowKey, value []byte, exists bool) *cachedRow {
-	if (t.cursor.iterator == nil) || (t.getTable(key) != tableVersions) {
+	if (len(t.cursors) == 0) || (t.getTable(key) != tableVersions) {
 		return newCachedRow(t.index, key, value, exists)
 	}
 	if t.uncachedWrite == nil {

@@ -20,7 +20,7 @@ func TestEachRuleOfBatchesHasAFailingTest(t *testing.T) {
 			shardPackage, "TestLargePackFindsAnExistingKeyAtEachPosition",
 		},
 		"cursor-after-write": {
-			substitution{"internal/metadata/shard/store.go", "t.cursor.excludeKey(key)", ""},
+			substitution{"internal/metadata/shard/store.go", "t.excludeFromCursors(key)", ""},
 			shardPackage, "TestCursorSeesWritesAndEarlierKeys",
 		},
 		"pack-after-write": {
