@@ -48,21 +48,51 @@ func (c *Command) CountMembers() int {
 		len(c.GetRenewBatch().GetMembers()) + len(c.GetFenceBatch().GetMembers()) + len(c.GetResolveBatch().GetKeys())
 }
 
+// GetMemberKey returns GetMember(index).Key.
+func (c *Command) GetMemberKey(index int) string {
+	switch operation := c.Operation.(type) {
+	case *Command_DeleteBatch:
+		return operation.DeleteBatch.Members[index].Key
+	case *Command_FenceBatch:
+		return operation.FenceBatch.Members[index].Key
+	case *Command_ResolveBatch:
+		return operation.ResolveBatch.Keys[index]
+	case *Command_RenewBatch:
+		return operation.RenewBatch.Members[index].Key
+	}
+	return c.GetPack().Members[index].Key
+}
+
+// MemberBuffer holds the operation of one member at a time, so that the members of a large batch need no allocation.
+type MemberBuffer struct {
+	commitOperation Command_Commit
+	commit          Commit
+	comparison      Comparison
+	deleteOperation Command_Delete
+	deletion        Delete
+}
+
 // GetMember returns a member of a batch. Its operation shares the batch's messages, and lacks the span of a pack.
-func (c *Command) GetMember(index int) Member {
+func (c *Command) GetMember(index int) Member { return c.LoadMember(index, &MemberBuffer{}) }
+
+// LoadMember is GetMember for an operation that is valid only until the next use of buffer.
+func (c *Command) LoadMember(index int, buffer *MemberBuffer) Member {
 	switch operation := c.Operation.(type) {
 	case *Command_CommitPack, *Command_StagePack, *Command_CommitMembers:
 		member := c.GetPack().Members[index]
 		// The empty comparison keeps a CRC from proving equal content.
-		commit := &Commit{
+		buffer.comparison = Comparison{}
+		buffer.commit = Commit{
 			Write: c.GetPack().Write, Condition: member.Condition, Object: member.Object,
-			InlineData: member.InlineData, Comparison: &Comparison{},
+			InlineData: member.InlineData, Comparison: &buffer.comparison,
 		}
-		return Member{Key: member.Key, IsCreateOnly: member.IsCreateOnly, Operation: &Command_Commit{Commit: commit}}
+		buffer.commitOperation.Commit = &buffer.commit
+		return Member{Key: member.Key, IsCreateOnly: member.IsCreateOnly, Operation: &buffer.commitOperation}
 	case *Command_DeleteBatch:
 		member := operation.DeleteBatch.Members[index]
-		deletion := &Delete{Write: operation.DeleteBatch.Write, Condition: member.Condition}
-		return Member{Key: member.Key, Operation: &Command_Delete{Delete: deletion}}
+		buffer.deletion = Delete{Write: operation.DeleteBatch.Write, Condition: member.Condition}
+		buffer.deleteOperation.Delete = &buffer.deletion
+		return Member{Key: member.Key, Operation: &buffer.deleteOperation}
 	case *Command_FenceBatch:
 		member := operation.FenceBatch.Members[index]
 		if member.Fence == nil {
@@ -91,11 +121,16 @@ func NewMemberResult(result *CommandResult) *MemberResult {
 }
 
 // SelectMembers makes c the command of each of its members in turn, and yields the member's index.
-// c is the batch again when the loop ends.
+// A member's operation is valid during its iteration only. c is the batch again when the loop ends.
 func (c *Command) SelectMembers() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for index := range c.CountMembers() {
-			batch := c.SelectMember(c.GetMember(index))
+		memberCount := c.CountMembers()
+		if memberCount == 0 {
+			return
+		}
+		buffer := &MemberBuffer{}
+		for index := range memberCount {
+			batch := c.SelectMember(c.LoadMember(index, buffer))
 			continues := yield(index)
 			c.SelectMember(batch)
 			if !continues {

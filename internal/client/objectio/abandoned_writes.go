@@ -79,7 +79,7 @@ func (c *Client) recordAbandonedWrite(ctx context.Context, t Target, command *pr
 	}
 	keys := []string{t.Key}
 	for index := 1; index < command.CountMembers(); index++ {
-		keys = append(keys, command.GetMember(index).Key)
+		keys = append(keys, command.GetMemberKey(index))
 	}
 	addsVersions := (command.GetCommit() != nil) || (command.GetPack() != nil) || (command.GetUndelete() != nil)
 	tracker.mutex.Lock()

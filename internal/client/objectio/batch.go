@@ -210,7 +210,7 @@ func (c *Client) proposeBatch(
 	}
 	results := make([]MemberResult, len(encoded))
 	for index, member := range encoded {
-		t.Key = command.GetMember(index).Key
+		t.Key = command.GetMemberKey(index)
 		results[index] = c.convertMemberResult(ctx, operation, t, write, member)
 	}
 	return results, nil

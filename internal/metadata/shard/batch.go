@@ -20,7 +20,7 @@ func validateBatch(command *protocol.Command) error {
 		return newInvalidError("a batch needs v0.5.0 on every metadata server")
 	case (memberCount == 0) || (memberCount > protocol.MaxBatchMembers):
 		return newInvalidError("batch has %d members, expected 1 to %d", memberCount, protocol.MaxBatchMembers)
-	case command.Key != command.GetMember(0).Key:
+	case command.Key != command.GetMemberKey(0):
 		return newInvalidError("batch has key %.100q, expected that of its first member", command.Key)
 	}
 	previousKey := ""
@@ -43,7 +43,7 @@ func validateBatch(command *protocol.Command) error {
 // applyBatch is the operation of a batch whose members need nothing but their own commands.
 func (t *transaction) applyBatch() *protocol.Error {
 	for index := range t.command.CountMembers() {
-		t.applyMember(t.command.GetMember(index), t.dispatchCommand)
+		t.applyMember(index, t.dispatchCommand)
 	}
 	return t.findBatchError()
 }
@@ -56,8 +56,8 @@ func (t *transaction) prepareBatchReads() {
 	if (memberCount < minSeekedMemberCount) || !readsVersions || t.usesPointReads {
 		return
 	}
-	lastKey := t.command.GetMember(memberCount - 1).Key
-	t.openCursor(t.makeVersionBounds(t.command.BucketId, t.command.GetMember(0).Key, lastKey))
+	lastKey := t.command.GetMemberKey(memberCount - 1)
+	t.openCursor(t.makeVersionBounds(t.command.BucketId, t.command.GetMemberKey(0), lastKey))
 	if t.command.IsWriteOnce && (t.command.GetPack() != nil) {
 		t.openMemberCursor(func(key string) rowKey { return t.makeTombstoneKey(t.command.BucketId, key) })
 	}
@@ -76,7 +76,7 @@ func (t *transaction) prepareBatchReads() {
 func (t *transaction) openMemberCursor(makeRowKey func(key string) rowKey) {
 	if !t.usesPointReads {
 		memberCount := t.command.CountMembers()
-		t.openKeyCursor(memberCount, t.command.Key, t.command.GetMember(memberCount-1).Key, makeRowKey)
+		t.openKeyCursor(memberCount, t.command.Key, t.command.GetMemberKey(memberCount-1), makeRowKey)
 	}
 }
 
@@ -96,12 +96,13 @@ func (p keyspace) makeVersionBounds(bucketID protocol.BucketID, firstKey, lastKe
 	return p.makeVersionKey(bucketID, firstKey), p.makeVersionKey(bucketID, lastKey).addByte(0)
 }
 
-// applyMember calls apply while t.command and t.result are those of member, and adds the result to the batch's.
+// applyMember calls apply while t.command and t.result are those of a member, and adds the result to the batch's.
 // The members of one entry must have distinct keys.
-func (t *transaction) applyMember(member protocol.Member, apply func() *protocol.Error) *protocol.MemberResult {
-	batch := t.command.SelectMember(member)
+func (t *transaction) applyMember(index int, apply func() *protocol.Error) *protocol.MemberResult {
+	batch := t.command.SelectMember(t.command.LoadMember(index, &t.buffers.member))
 	batchResult := t.result
-	t.result = &protocol.CommandResult{}
+	t.buffers.memberResult = protocol.CommandResult{}
+	t.result = &t.buffers.memberResult
 	t.minEventUnixMs = 0
 	t.isInMember = true
 	t.result.Error = apply()

@@ -68,7 +68,7 @@ func (t *transaction) applyCommitPack(pack *protocol.CommitPack) *protocol.Error
 				isAccepted = true
 			}
 		}
-		result := t.applyMember(t.command.GetMember(index), func() *protocol.Error {
+		result := t.applyMember(index, func() *protocol.Error {
 			return t.decideCommit(t.command.GetCommit(), commitContent{check: fencePack, accept: accept})
 		})
 		if (member.Span != nil) && (result.Outcome.GetVersion() != t.index) {

@@ -72,7 +72,8 @@ func (t *transaction) retireVersion(bucketID protocol.BucketID, key string, vers
 		// The new row overwrites that one.
 		t.releaseReference(version)
 	}
-	t.setRow(position, &row.Garbage{Version: version, Scope: t.makeScope(bucketID, key)})
+	t.buffers.garbage = row.Garbage{Version: version, Scope: t.makeScope(bucketID, key)}
+	t.setRow(position, &t.buffers.garbage)
 }
 
 func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Error {

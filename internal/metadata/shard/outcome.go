@@ -26,7 +26,9 @@ func isUncertainAbort(recorded *row.Outcome) bool {
 }
 
 func (k rowKey) addKeyDigest(key string) rowKey {
-	digest := sha256.Sum256([]byte(key))
+	// A conversion would allocate for a key above 32 bytes.
+	var buffer [256]byte
+	digest := sha256.Sum256(append(buffer[:0], key...))
 	return k.addBytes(digest[:keyDigestSize])
 }
 
@@ -146,7 +148,8 @@ func (t *transaction) replayOutcome(write writeRecord, fingerprint uint64) (isDe
 // recordOutcome makes outcome the permanent result of the write.
 func (t *transaction) recordOutcome(write writeRecord, fingerprint uint64, outcome *protocol.Outcome) {
 	t.result.Outcome = outcome
-	recorded := &row.Outcome{Outcome: outcome, Fingerprint: fingerprint}
+	t.buffers.outcome = row.Outcome{Outcome: outcome, Fingerprint: fingerprint}
+	recorded := &t.buffers.outcome
 	if write.isV7 {
 		t.recentWrites.addID(t.getRecentID(write))
 	} else {

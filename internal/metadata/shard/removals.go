@@ -39,7 +39,7 @@ func (t *transaction) recordRemoval(removed *protocol.Object) {
 	period := t.state.ShardTimeMs / removalPeriodMs
 	key := t.makeRemovalKey(period, t.command.BucketId, t.command.Key)
 	t.cache.removals.addRow(period, key)
-	t.setRow(key, &protocol.Object{
+	t.buffers.removal = protocol.Object{
 		Version:              t.index,
 		Size:                 removed.Size,
 		Checksum:             removed.Checksum,
@@ -47,7 +47,8 @@ func (t *transaction) recordRemoval(removed *protocol.Object) {
 		FirstVersionUnixMs:   getFirstVersionUnixMs(removed),
 		ContentChangedUnixMs: removed.ContentChangedUnixMs,
 		ShrunkUnixMs:         removed.ShrunkUnixMs,
-	})
+	}
+	t.setRow(key, &t.buffers.removal)
 	if (t.state.LastRemovalIndex < t.index) || (t.state.RemovalEndPeriod <= period) {
 		t.state.LastRemovalIndex = max(t.state.LastRemovalIndex, t.index)
 		t.state.RemovalEndPeriod = max(t.state.RemovalEndPeriod, period+1)

@@ -282,7 +282,7 @@ func (t *transaction) applyCommitMembers(pack *protocol.CommitPack) *protocol.Er
 	members := t.readMembers(runUploadID, pack.Members)
 	t.detectNewKeys()
 	for index, named := range pack.Members {
-		result := t.applyMember(t.command.GetMember(index), func() *protocol.Error {
+		result := t.applyMember(index, func() *protocol.Error {
 			return t.commitMember(members[index], named.Parts)
 		})
 		if result.Outcome.GetVersion() == t.index {

@@ -110,7 +110,7 @@ type Shard struct {
 	rows            atomic.Pointer[rowCache]
 	scannedRowCount atomic.Int64
 	tombstones      *TombstoneRanges
-	// usesPointReads disables the reads that an entry shares among its rows, so that a test can compare the results.
+	// usesPointReads disables the shared and the skipped reads, so that a test can compare the results.
 	usesPointReads bool
 
 	// The remaining fields cache rows, and include entries that are not yet published.
@@ -126,6 +126,17 @@ type Shard struct {
 	changedKeys            []ChangedKey
 	queueHeads             [len(queueTables)]queueHead
 	appliedIndex           uint64
+	buffers                applyBuffers
+}
+
+// applyBuffers holds the messages that a transaction needs only briefly, so that it allocates none for each key.
+type applyBuffers struct {
+	member       protocol.MemberBuffer
+	memberResult protocol.CommandResult
+	// These are valid until setRow has encoded them.
+	removal protocol.Object
+	outcome row.Outcome
+	garbage row.Garbage
 }
 
 // New returns a shard that is ready for Load.
@@ -272,6 +283,8 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 				t.flushPackUsages()
 				t.flushDeletes()
 				t.finishCommand(0)
+				// They would keep the entry's messages alive.
+				t.buffers = applyBuffers{}
 			}
 		}
 	}
