@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -262,10 +261,9 @@ func (w *streamWriter) tryWrite(records []*Record) error {
 func (w *streamWriter) writeRecords(records []*Record) error {
 	w.files.closeIfRotatedExternally()
 	w.buffer.Reset()
-	encoder := json.NewEncoder(&w.buffer)
-	encoder.SetEscapeHTML(false)
+	encoder := newLineEncoder(&w.buffer, w.idPrefix)
 	for index, record := range records {
-		err := encoder.Encode(newLine(record, w.idPrefix))
+		err := encoder.encodeRecord(record)
 		if (err == nil) && ((w.buffer.Len() >= maxWriteBytes) || (index == len(records)-1)) {
 			err = w.files.writeLines(w.buffer.Bytes())
 			w.buffer.Reset()
