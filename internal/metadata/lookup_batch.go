@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -21,12 +22,18 @@ func (s *Server) handleLookupBatch(
 		return nil, err
 	}
 	indexesByShard := map[protocol.ShardID][]int{}
+	var scope clustermap.Scope
 	for index, key := range keys {
-		state, err := s.admitKey(call, request.BucketId, key, clustermap.Read)
+		if !scope.ContainsKey(key) {
+			target := clustermap.RequireKey(key)
+			scope, err = s.requireGrant(call.GetCaller(nil), request.BucketId, clustermap.Read, target)
+		}
+		err = cmp.Or(err, protocol.ValidateKey(key))
 		if err != nil {
 			return nil, err
 		}
-		indexesByShard[state.id] = append(indexesByShard[state.id], index)
+		shardID := s.shards.computeShardID(request.BucketId, key)
+		indexesByShard[shardID] = append(indexesByShard[shardID], index)
 	}
 	scan := &shardScan{workBytes: estimateLookupBatchBytes(request)}
 	scan.reads, scan.redirects, err = s.confirmScanShards(ctx, call, slices.Collect(maps.Keys(indexesByShard)))
