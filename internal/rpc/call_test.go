@@ -152,3 +152,18 @@ func TestSendCopiesAndBoundsItsQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestBulkCallsShareAConnectionUpToALimit(t *testing.T) {
+	f := startFixture(t, TCP{}, "127.0.0.1:0", false, ServerOptions{})
+	pool := f.newPool(t)
+	require.NoError(t, f.callEcho(pool))
+	request := Request{
+		Method: methodRead, Message: &testMessage{KnownEpoch: 1}, IsBulk: true, TransferBytes: maxSharedBytes / 2,
+	}
+	for _, expectedDialCount := range []int64{1, 1, 2, 2} {
+		payload, err := pool.Call(t.Context(), f.address, request)
+		require.NoError(t, err)
+		payload.Release()
+		require.Equal(t, expectedDialCount, pool.GetDialCount())
+	}
+}

@@ -19,7 +19,13 @@ const (
 	// So another bulk connection opens when each has busyCallCount open calls.
 	maxBulkConnections = 4
 	busyCallCount      = 4
+	// Until a server has been asked for maxSharedBytes of Request.TransferBytes, a second handshake would cost more
+	// than small calls lose behind large ones.
+	maxSharedBytes = 4 << 20
 )
+
+// Indexes of peer.connections.
+const regularSlot, firstBulkSlot = 0, 1
 
 var errPoolClosed = errors.New("the connection pool is closed")
 
@@ -29,6 +35,8 @@ type peer struct {
 	address string
 	// connections holds the regular connection and then the bulk ones, each nil or possibly still connecting.
 	connections [1 + maxBulkConnections]atomic.Pointer[clientConnection]
+	// sharedBytes sums Request.TransferBytes until it reaches maxSharedBytes.
+	sharedBytes atomic.Int64
 	// isDown means that the last dial failed or the last connection timed out.
 	isDown     atomic.Bool
 	roundTrips roundTripMeter
@@ -41,14 +49,31 @@ type peer struct {
 	nextDialTime     time.Time
 }
 
-// submit queues a call's frame, or a one-way frame if pending is nil. After an error the caller still owns f.
-func (p *peer) submit(f *frame, pending *Pending, isBulk bool) error {
-	slotIndex := 0
-	if isBulk && pending == nil {
-		slotIndex = 1 // One-way frames stay in order.
-	} else if isBulk {
-		slotIndex = p.selectBulkSlot()
+// selectSlot returns the index in connections for a call.
+func (p *peer) selectSlot(request *Request) int {
+	if (request.TransferBytes > 0) && (p.sharedBytes.Load() < maxSharedBytes) {
+		p.sharedBytes.Add(int64(request.TransferBytes))
+		slotIndex, isOpen := p.findOpenSlot()
+		if isOpen {
+			return slotIndex
+		}
 	}
+	if request.IsBulk {
+		return p.selectBulkSlot()
+	}
+	return regularSlot
+}
+
+// findOpenSlot returns the regular connection's slot, or else the first bulk one's, unless both are empty.
+func (p *peer) findOpenSlot() (slotIndex int, isOpen bool) {
+	if p.connections[regularSlot].Load() != nil {
+		return regularSlot, true
+	}
+	return firstBulkSlot, p.connections[firstBulkSlot].Load() != nil
+}
+
+// submit queues a call's frame, or a one-way frame if pending is nil. After an error the caller still owns f.
+func (p *peer) submit(f *frame, pending *Pending, slotIndex int) error {
 	for {
 		c, err := p.getConnection(slotIndex)
 		if err != nil {

@@ -129,8 +129,10 @@ func (p *publication) getFullPath(file ManifestFile) string {
 }
 
 func (p *publication) publishDirectory(ctx context.Context, directory string) (RunInfo, error) {
+	p.client.objects.StartMapFetch()
 	err := p.scanAndValidate(ctx, directory)
 	if err == nil {
+		p.client.objects.PreconnectForWrites(len(p.scan.manifest.Files), sumSizes(p.scan.manifest.Files))
 		err = p.scan.settleStates(ctx)
 	}
 	if err != nil {

@@ -6,6 +6,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// maxPreconnectedLeaders bounds the handshakes that PreconnectLeaders can make in vain.
+const maxPreconnectedLeaders = 16
+
 // routeFirstLookup returns nil, except for a shard's first lookup while its leader is not connected. It then dials
 // the leader and returns a route over the connected metadata servers: forwarding takes fewer round trips than dialing.
 func (r *Router) routeFirstLookup(cache *leaderCache) *protocol.LookupRoute {
@@ -43,4 +46,22 @@ func (r *Router) PreconnectLeader(shardID protocol.ShardID) {
 	if address != "" {
 		r.pool.Connect(address)
 	}
+}
+
+// PreconnectLeaders dials the preferred leaders of all shards, if they are so few that requests for keyCount keys will
+// need most of them. It does not block. The router must have a map.
+func (r *Router) PreconnectLeaders(keyCount int) {
+	view := r.View()
+	var addresses []string
+	for _, group := range view.Groups() {
+		address := view.Node(group.PreferredLeaderNodeId).GetAddress()
+		if (group.Id == protocol.ControlGroupID) || (address == "") || slices.Contains(addresses, address) {
+			continue
+		}
+		addresses = append(addresses, address)
+		if len(addresses) > min(keyCount, maxPreconnectedLeaders) {
+			return
+		}
+	}
+	r.connectToAll(addresses)
 }

@@ -132,6 +132,7 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 	started.nodeID, started.zone = node.Id, node.Zone
 	request.Deadline = b.deadline
 	request.CallLog = b.callLog
+	request.TransferBytes = b.requestBytes
 	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) {
 		b.complete(started, payload, err)
 	})

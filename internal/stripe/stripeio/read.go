@@ -33,6 +33,8 @@ type reading struct {
 	isStreamed bool
 	// isSpread lets the read use parity fragments and caches to spread load, although no server is failing.
 	isSpread bool
+	// avoidsHandshakes prefers the connected servers, where the read may choose its fragments.
+	avoidsHandshakes bool
 	// isTiered means that the cluster has both flash and hard disks.
 	isTiered bool
 	// copyCount is the number of servers that serve each fragment: its disk's, and copyCount-1 caches.

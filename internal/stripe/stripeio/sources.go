@@ -18,6 +18,9 @@ const (
 	MaxCachedBlockCount = 18
 )
 
+// handshakeCost ranks a connected server before a similar one that is not.
+const handshakeCost = 1
+
 var extentHashSeed = maphash.MakeSeed()
 
 // copyCounts is a direct-mapped table of the extents that servers have reported as hot.
@@ -48,10 +51,33 @@ func (r *reading) hashExtent() uint64 {
 
 func (r *reading) enableSpreading() {
 	r.isSpread = true
-	r.caches = r.transfer.getPickers().caches
+	pickers := r.transfer.getPickers()
+	r.caches = pickers.caches
 	cacheCount := r.caches.CountCaches(r.stripe)
 	if cacheCount > 0 && r.blockCount <= MaxCachedBlockCount {
 		r.copyCount = min(r.transfer.copyCounts.getCount(r.hashExtent()), cacheCount+1)
+	}
+	// Later reads amortize a connection to every server, and would otherwise decode in its place forever.
+	maxReadCount := int64(stripesPerConnection * pickers.serverCount)
+	if (pickers.serverCount > maxPreconnectedServers) && (r.transfer.earlyReadCount.Load() < maxReadCount) {
+		r.transfer.earlyReadCount.Add(1)
+		r.avoidsHandshakes = true
+	}
+}
+
+// computeHandshakeCost is 0 for a hot extent, whose reads must spread. A connection for a parity fragment counts twice:
+// the larger stripes of the same writer will need the servers of the data fragments.
+func (r *reading) computeHandshakeCost(fragmentIndex int) float64 {
+	if !r.avoidsHandshakes || (r.copyCount != 1) {
+		return 0
+	}
+	switch {
+	case r.pool.HasConnection(r.view.NodeByDisk(r.stripe.DiskIds[fragmentIndex]).GetAddress()):
+		return 0
+	case r.required.HasIndex(fragmentIndex):
+		return handshakeCost
+	default:
+		return 2 * handshakeCost
 	}
 }
 
@@ -106,6 +132,9 @@ func (r *reading) appendUsualSources(sources []source) []source {
 		if !isHealthy || r.isOnHardDisk(index) || !r.tracker.hasUsualLatency(r.view.Disk(diskID).NodeId) {
 			return sources[:0]
 		}
+		if r.acceptsParity() && (r.computeHandshakeCost(index) > 0) {
+			return sources[:0]
+		}
 		sources = append(sources, source{fragmentIndex: index})
 	}
 	return sources
@@ -123,9 +152,9 @@ func (r *reading) appendSources(sources []source, candidates protocol.FragmentSe
 		nodeID := cmp.Or(added.cacheNode.GetId(), r.view.Disk(diskID).GetNodeId())
 		switch {
 		case acceptsParity:
-			added.cost += r.tracker.considerServer(nodeID) + r.computeDiskCost(index)
+			added.cost += r.tracker.considerServer(nodeID) + r.computeDiskCost(index) + r.computeHandshakeCost(index)
 		case !r.required.HasIndex(index):
-			added.cost++
+			added.cost += 1 + r.computeHandshakeCost(index)
 		case added.health == slow:
 			r.tracker.considerServer(nodeID)
 		}

@@ -43,6 +43,8 @@ type Transfer struct {
 	reportLimiter  *rate.Limiter
 	preconnectOnce sync.Once
 	hedgeCount     atomic.Int64
+	// earlyReadCount counts the reads with avoidsHandshakes.
+	earlyReadCount atomic.Int64
 }
 
 // pickers belong to one epoch of the map.

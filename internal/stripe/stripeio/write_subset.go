@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
 )
 
 const (
@@ -19,10 +20,10 @@ const (
 	maxBytesPerServer = 2 << 20
 	// minChargedBytes stands for the cost of a request with a smaller fragment.
 	minChargedBytes = 32 << 10
-	// A client that exceeds this rate, after a burst of subsetStripesPerServer times the number of servers, amortizes
-	// a connection to every server. Its further stripes go to random servers.
+	// A client has amortized a connection to every server after stripesPerConnection times their number. Its further
+	// stripes go to random servers, if they exceed subsetStripesPerSecond.
+	stripesPerConnection   = 2
 	subsetStripesPerSecond = 0.25
-	subsetStripesPerServer = 2
 )
 
 // writeSubset rotates the servers to which a client writes.
@@ -47,7 +48,7 @@ func (w *writeSubset) takeSubset(serverCount, fragmentCount, fragmentBytes int) 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.limiter == nil {
-		w.limiter = rate.NewLimiter(subsetStripesPerSecond, subsetStripesPerServer*serverCount)
+		w.limiter = rate.NewLimiter(subsetStripesPerSecond, stripesPerConnection*serverCount)
 	}
 	isAllowed := w.limiter.Allow()
 	if !isAllowed {
@@ -62,4 +63,33 @@ func (w *writeSubset) takeSubset(serverCount, fragmentCount, fragmentBytes int) 
 		}
 	}
 	return subset
+}
+
+func (w *writeSubset) getCurrentSubset() *placement.Subset {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.current
+}
+
+// PreconnectForWrites dials the servers of the next stripe of objectCount objects with totalBytes. It does not block.
+func (t *Transfer) PreconnectForWrites(objectCount int, totalBytes int64) {
+	pickers := t.getPickers()
+	settings := pickers.view.Settings()
+	if totalBytes < int64(settings.MinFragmentBytes) {
+		return
+	}
+	if pickers.serverCount <= maxPreconnectedServers {
+		t.PreconnectServers()
+		return
+	}
+	stripeBytes := int(min(totalBytes, int64(settings.ComputeMaxPackBytes())))
+	dataCount := erasure.ChooseDataFragmentCount(stripeBytes, settings)
+	meanBytes := int(min(totalBytes/int64(max(objectCount, 1)), int64(stripeBytes)))
+	picker := pickers.primary.PreferClass(placement.ChooseClass(meanBytes / dataCount))
+	picker = picker.PreferSubset(t.writeSubset.getCurrentSubset())
+	// The staging reports too few servers.
+	diskIDs, _ := picker.Pick(dataCount+int(settings.ParityFragmentCount), nil, nil)
+	for _, diskID := range diskIDs {
+		t.router.Pool().Connect(pickers.view.NodeByDisk(diskID).Address)
+	}
 }
