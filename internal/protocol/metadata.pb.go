@@ -1742,7 +1742,9 @@ type LinkHealth struct {
 	// The lower median of the links' peak delays in the last 2 s.
 	PeakDelayUs uint64 `protobuf:"varint,1,opt,name=peak_delay_us,json=peakDelayUs,proto3" json:"peak_delay_us,omitempty"`
 	// Most of its links have recently been far slower than those of its peers.
-	IsDegraded    bool `protobuf:"varint,2,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	IsDegraded bool `protobuf:"varint,2,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	// The share of its machine's processor time that the host withheld in the last 2 s. 0 if unknown.
+	StealPercent  uint32 `protobuf:"varint,3,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1791,13 @@ func (x *LinkHealth) GetIsDegraded() bool {
 		return x.IsDegraded
 	}
 	return false
+}
+
+func (x *LinkHealth) GetStealPercent() uint32 {
+	if x != nil {
+		return x.StealPercent
+	}
+	return 0
 }
 
 var File_metadata_proto protoreflect.FileDescriptor
@@ -1918,12 +1927,13 @@ const file_metadata_proto_rawDesc = "" +
 	"\x0eRoundTripProbe\x12\x19\n" +
 	"\bclock_ns\x18\x01 \x01(\x03R\aclockNs\x12\x17\n" +
 	"\aecho_ns\x18\x02 \x01(\x03R\x06echoNs\x12+\n" +
-	"\x06health\x18\x03 \x01(\v2\x13.cpstore.LinkHealthR\x06health\"Q\n" +
+	"\x06health\x18\x03 \x01(\v2\x13.cpstore.LinkHealthR\x06health\"v\n" +
 	"\n" +
 	"LinkHealth\x12\"\n" +
 	"\rpeak_delay_us\x18\x01 \x01(\x04R\vpeakDelayUs\x12\x1f\n" +
 	"\vis_degraded\x18\x02 \x01(\bR\n" +
-	"isDegraded*T\n" +
+	"isDegraded\x12#\n" +
+	"\rsteal_percent\x18\x03 \x01(\rR\fstealPercent*T\n" +
 	"\aVerdict\x12\x13\n" +
 	"\x0fVERDICT_PENDING\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x10\n" +

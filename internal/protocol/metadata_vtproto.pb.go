@@ -632,6 +632,7 @@ func (m *LinkHealth) CloneVT() *LinkHealth {
 	r := new(LinkHealth)
 	r.PeakDelayUs = m.PeakDelayUs
 	r.IsDegraded = m.IsDegraded
+	r.StealPercent = m.StealPercent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1536,6 +1537,9 @@ func (this *LinkHealth) EqualVT(that *LinkHealth) bool {
 		return false
 	}
 	if this.IsDegraded != that.IsDegraded {
+		return false
+	}
+	if this.StealPercent != that.StealPercent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3187,6 +3191,11 @@ func (m *LinkHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StealPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StealPercent))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsDegraded {
 		i--
 		if m.IsDegraded {
@@ -3823,6 +3832,9 @@ func (m *LinkHealth) SizeVT() (n int) {
 	}
 	if m.IsDegraded {
 		n += 2
+	}
+	if m.StealPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StealPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7774,6 +7786,25 @@ func (m *LinkHealth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDegraded = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StealPercent", wireType)
+			}
+			m.StealPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StealPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
