@@ -102,7 +102,8 @@ func writeMarker(t *testing.T, directory string) {
 func generateStagedRun() fstest.MapFS {
 	run := fstest.MapFS{"reads": {Data: testutil.GenerateBytes(3 << 20)}}
 	for index := range 30 {
-		run[fmt.Sprint("tiles/", index)] = &fstest.MapFile{Data: testutil.GenerateBytes(40_000)}
+		// With the number in the extension, the files spread over the shards.
+		run[fmt.Sprint("tiles/image.t", index)] = &fstest.MapFile{Data: testutil.GenerateBytes(40_000)}
 	}
 	return run
 }
@@ -179,7 +180,7 @@ func TestPublishUntilUploadsOnlyTheChangedPartsOfALargeFile(t *testing.T) {
 func TestPublishUntilDetectsChangesThatKeepSizeAndTime(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		directory := writeRun(t, generateStagedRun())
-		changedNames := []string{"reads", "tiles/7"}
+		changedNames := []string{"reads", "tiles/image.t7"}
 		for _, name := range changedNames {
 			syncFile(t, filepath.Join(directory, name))
 		}
@@ -190,7 +191,7 @@ func TestPublishUntilDetectsChangesThatKeepSizeAndTime(t *testing.T) {
 			require.NoError(t, overwriteKeepingModificationTime(filepath.Join(directory, name)))
 			syncFile(t, filepath.Join(directory, name))
 		}
-		require.NoError(t, os.Remove(filepath.Join(directory, "tiles/8")))
+		require.NoError(t, os.Remove(filepath.Join(directory, "tiles/image.t8")))
 		writeMarker(t, directory)
 		f.requirePublished(p, bucket, directory)
 	})
@@ -204,7 +205,7 @@ func TestPublishUntilContinuesAfterARestartAndAnOutage(t *testing.T) {
 		time.Sleep(settleTime)
 		first.stopPublisher()
 		require.ErrorIs(t, first.err, context.Canceled)
-		require.NoError(t, overwriteKeepingModificationTime(filepath.Join(directory, "tiles/7")))
+		require.NoError(t, overwriteKeepingModificationTime(filepath.Join(directory, "tiles/image.t7")))
 
 		store, counter := f.newCountedClient()
 		var warnings []error
@@ -262,7 +263,7 @@ func TestPublishUntilOutlastsChangesAfterTheMarker(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		directory := writeRun(t, generateStagedRun())
 		writeMarker(t, filepath.Join(directory, "tiles"))
-		appendOnce := sync.OnceFunc(func() { writeAt(t, filepath.Join(directory, "tiles/3"), 40_000, 10) })
+		appendOnce := sync.OnceFunc(func() { writeAt(t, filepath.Join(directory, "tiles/image.t3"), 40_000, 10) })
 		options := client.PublishOptions{Progress: func(progress client.Progress) {
 			if progress.DoneFileCount == progress.TotalFileCount {
 				appendOnce()
@@ -320,7 +321,7 @@ func TestGrowingFileDoesNotBlockAPrefixWithoutDeletes(t *testing.T) {
 			directory := writeRun(t, generateStagedRun())
 			growOnce := sync.OnceFunc(func() {
 				writeAt(t, filepath.Join(directory, "reads"), 3<<20, 10)
-				writeAt(t, filepath.Join(directory, "tiles/3"), 40_000, 10)
+				writeAt(t, filepath.Join(directory, "tiles/image.t3"), 40_000, 10)
 			})
 			options := client.PublishOptions{Progress: func(progress client.Progress) {
 				if progress.DoneFileCount == progress.TotalFileCount {
@@ -343,7 +344,7 @@ func TestConcurrentPublishersShareARunUpload(t *testing.T) {
 		creator := f.newClientWithGrants("creator", admin.Grant{Bucket: bucket, CanCreate: true})
 		run := generateStagedRun()
 		for index := range 4 {
-			run[fmt.Sprint("lanes/", index)] = &fstest.MapFile{Data: testutil.GenerateBytes(1 << 20)}
+			run[fmt.Sprint("lanes/reads.l", index)] = &fstest.MapFile{Data: testutil.GenerateBytes(1 << 20)}
 		}
 		directory := writeRun(t, run)
 		publishers := make([]publisher, 3)

@@ -26,7 +26,9 @@ func generateRun() fstest.MapFS {
 		"index.tsv": {Data: testutil.GenerateBytes(10)}, "index/manifest.json": {Data: testutil.GenerateBytes(10)},
 	}
 	for index := range 30 {
-		run[fmt.Sprintf("index/lane %d/%d.bai", index%3, index)] = &fstest.MapFile{Data: testutil.GenerateBytes(5000)}
+		// With the number in the extension, the files spread over the shards.
+		path := fmt.Sprintf("index/lane %d/reads.s%d.bai", index%3, index)
+		run[path] = &fstest.MapFile{Data: testutil.GenerateBytes(5000)}
 	}
 	return run
 }

@@ -76,7 +76,8 @@ func (h *history) republishRun(ctx context.Context, prefix string) {
 	for generation := 1; ctx.Err() == nil; generation++ {
 		files := map[string]string{"generation": strconv.Itoa(generation), "constant": "1"}
 		for index := range 6 {
-			files[fmt.Sprint("data/", generation+index)] = generateContent(2000*generation + index)
+			// With the number in the extension, the files spread over the shards.
+			files[fmt.Sprint("data/reads.s", generation+index)] = generateContent(2000*generation + index)
 		}
 		_, err := h.source.DeletePrefix(h.t.Context(), bucket, prefix, client.DeletePrefixOptions{})
 		assert.NoError(h.t, err)

@@ -22,7 +22,7 @@ func TestMirroredRunIsARun(t *testing.T) {
 	runWithEachTarget(t, func(t *testing.T, source, target *site) {
 		files := map[string]string{"empty": "", "large": generateContent(9 << 20), "manifest.json": "{}", "a +%/µ": ""}
 		for index := range 30 {
-			files[fmt.Sprintf("tiles/%d", index)] = generateContent(5000 + index)
+			files[fmt.Sprintf("tiles/image.t%d", index)] = generateContent(5000 + index)
 		}
 		directory := writeDirectory(t, files)
 		require.NoError(t, os.Symlink("large", filepath.Join(directory, "link")))

@@ -85,7 +85,7 @@ func (h *history) generateSources() {
 	for generation := range generationCount + 1 {
 		source := h.TempDir()
 		for index := range 12 {
-			path := filepath.Join(source, fmt.Sprint("lane-", index%3), fmt.Sprint("tile-", index))
+			path := filepath.Join(source, fmt.Sprint("lane-", index%3), fmt.Sprint("image.t", index))
 			writeFile(h, path, testutil.GenerateBytes(100<<index))
 		}
 		writeFile(h, filepath.Join(source, fmt.Sprint("generation-", generation)), nil)
