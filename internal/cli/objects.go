@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -44,14 +45,16 @@ func newObjectResult(info client.ObjectInfo) objectResult {
 	}
 }
 
-func (a *application) printObject(info client.ObjectInfo) error {
+func (a *application) printObject(info client.ObjectInfo) error { return a.writeObject(a.stdout, info) }
+
+func (a *application) writeObject(output io.Writer, info client.ObjectInfo) error {
 	metadata := ""
 	if len(info.UserMetadata) > 0 {
 		metadata = fmt.Sprintf("  metadata=%q", info.UserMetadata)
 	}
 	result := newObjectResult(info)
 	result.Stages = newStageResults(a.tracing.trace)
-	return a.printResult(result, "%s/%s  version=%d  size=%d  modified=%s  write_id=%s%s",
+	return a.writeResult(output, result, "%s/%s  version=%d  size=%d  modified=%s  write_id=%s%s",
 		info.Bucket, quoteText(info.Key), info.Version, info.Size, formatTime(info.ModifiedAt), info.WriteID, metadata)
 }
 

@@ -16,10 +16,14 @@ import (
 
 // printResult prints value as a JSON line with --json, and otherwise the formatted text line.
 func (a *application) printResult(value any, format string, arguments ...any) error {
+	return a.writeResult(a.stdout, value, format, arguments...)
+}
+
+func (a *application) writeResult(output io.Writer, value any, format string, arguments ...any) error {
 	if a.isJSON {
-		return json.NewEncoder(a.stdout).Encode(value)
+		return json.NewEncoder(output).Encode(value)
 	}
-	_, err := fmt.Fprintf(a.stdout, format+"\n", arguments...)
+	_, err := fmt.Fprintf(output, format+"\n", arguments...)
 	return err
 }
 

@@ -15,3 +15,6 @@ func isOutputFull(io.Writer) bool { return false }
 
 // waitUntilWritable leaves the wait to the next write.
 func waitUntilWritable(context.Context, io.Writer) {}
+
+// writeWithoutBlocking leaves all of data to an ordinary write.
+func writeWithoutBlocking(io.Writer, []byte) (writtenBytes int) { return 0 }

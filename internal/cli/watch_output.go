@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -13,22 +14,59 @@ import (
 
 // printObjects stops between two lines after a signal, and returns the number of lines that it has written.
 func (a *application) printObjects(ctx context.Context, objects []client.ObjectInfo) (printedCount int, _ error) {
-	for _, object := range objects {
-		waitUntilWritable(ctx, a.stdout)
-		if a.isOutputInterrupted(ctx) {
-			break
-		}
-		// Each line is one write, so that a killed command leaves no partial line in a pipe.
-		err := a.printObject(object)
-		if errors.Is(err, syscall.EPIPE) && a.isOutputInterrupted(ctx) {
-			break
-		}
+	var buffer bytes.Buffer
+	for printedCount < len(objects) {
+		lineCount, err := a.formatLines(&buffer, objects[printedCount:])
 		if err != nil {
 			return printedCount, err
 		}
-		printedCount++
+		isWritten, err := a.writeLines(ctx, buffer.Bytes())
+		if !isWritten {
+			return printedCount, err
+		}
+		printedCount += lineCount
 	}
 	return printedCount, nil
+}
+
+// formatLines fills buffer with the line of the first object, and with as many further ones as fit in an atomic write.
+// So a killed command leaves no partial line in a pipe.
+func (a *application) formatLines(buffer *bytes.Buffer, objects []client.ObjectInfo) (lineCount int, _ error) {
+	buffer.Reset()
+	for index, object := range objects {
+		previousBytes := buffer.Len()
+		err := a.writeObject(buffer, object)
+		if err != nil {
+			return 0, err
+		}
+		if (index > 0) && (buffer.Len() > atomicPipeWriteBytes) {
+			buffer.Truncate(previousBytes)
+			return index, nil
+		}
+	}
+	return len(objects), nil
+}
+
+// writeLines returns false without an error if a signal precedes the write.
+func (a *application) writeLines(ctx context.Context, lines []byte) (isWritten bool, _ error) {
+	writtenBytes := 0
+	if ctx.Err() == nil {
+		writtenBytes = writeWithoutBlocking(a.stdout, lines)
+	}
+	if writtenBytes == len(lines) {
+		return true, nil
+	}
+	if writtenBytes == 0 {
+		waitUntilWritable(ctx, a.stdout)
+		if a.isOutputInterrupted(ctx) {
+			return false, nil
+		}
+	}
+	_, err := a.stdout.Write(lines[writtenBytes:])
+	if errors.Is(err, syscall.EPIPE) && a.isOutputInterrupted(ctx) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // isOutputInterrupted also detects a signal that is not yet delivered, if the output's reader has gone. Ctrl-C ends

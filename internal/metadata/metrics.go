@@ -66,7 +66,7 @@ func (s *Server) registerMetrics() {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "waiters", Help: "Lookups that wait for a key."},
 		func() float64 { return float64(s.shardStates.waiterCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "watchers", Help: "Open requests of watchers."},
-		func() float64 { return float64(s.changeLog.CountSubscriptions()) })
+		func() float64 { return float64(s.changeLogs.countSubscriptions()) })
 	s.metrics.watchScannedRows = factory.NewCounter(prometheus.CounterOpts{
 		Name: prefix + "watch_scanned_rows_total", Help: "Rows read for watchers that the change log did not cover.",
 	})

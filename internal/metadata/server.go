@@ -20,7 +20,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/metadata/auditlog"
-	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
 	"github.com/curlew-genomics/cpstore/internal/metadata/control"
 	"github.com/curlew-genomics/cpstore/internal/metadata/membership"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
@@ -118,7 +117,7 @@ type Server struct {
 	lookupQueue lookupQueue
 	forwarding  lookupForwarding
 	rangeGuard  *rangeguard.Guard
-	changeLog   *changelog.Log
+	changeLogs  changeLogs
 	tombstones  shard.TombstoneRanges
 	delays      delayHistory
 }
@@ -141,7 +140,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	s.rangeGuard = rangeguard.New(s.ctx, rangeguard.Options{
 		Router: options.Router, NodeName: options.Node.Name, ReadTime: options.Clock.ReadTime, CacheBytes: cacheBytes,
 	})
-	s.changeLog = changelog.New(cacheBytes / cacheBytesPerChangeLogByte)
+	s.changeLogs = newChangeLogs(cacheBytes)
 	err := adjustReserveFile(options.FS, options.Directory, cacheBytes)
 	if err != nil {
 		options.Logger.Warn("cannot adjust the reserve file", "directory", options.Directory, "error", err)

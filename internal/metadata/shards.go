@@ -70,7 +70,7 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 	state := s.shardStates.getState(groupID)
 	cacheBytes := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes))
 	shardCount := s.getShardCount(genesis)
-	recorder := &changeRecorder{auditRecorder: audit, state: state, changeLog: s.changeLog}
+	recorder := &changeRecorder{auditRecorder: audit, state: state, changeLogs: s.changeLogs}
 	recorder.Shard = shard.New(groupID, shard.Options{
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
 		CachedRowCount:    s.computeCachedRowCount(shardCount, shardCount),
@@ -106,7 +106,7 @@ func (s *Server) handleLeaderChange(groupID protocol.GroupID, isLeader bool) {
 	if state.isLeader() != isLeader {
 		state.leadershipChangeCount.Add(1)
 		state.waiters.wakeAll()
-		s.changeLog.SetLeader(groupID, isLeader)
+		s.changeLogs.setLeader(groupID, isLeader)
 		s.rangeGuard.ReportLeaderChange(groupID)
 		if !isLeader {
 			s.watchdog.hasLostLeadership.Store(true)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
-	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
@@ -24,7 +23,7 @@ func TestRowCacheIsDividedAmongShardsWithoutGenesis(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 
-	server := &Server{options: Options{Router: router}, changeLog: changelog.New(0)}
+	server := &Server{options: Options{Router: router}, changeLogs: newChangeLogs(0)}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for shardID := range protocol.ShardID(shardCount) {

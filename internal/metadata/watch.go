@@ -18,6 +18,13 @@ import (
 // maxWatchPageBytes bounds the events of a response from the change log and the histories, and again those from scans.
 const maxWatchPageBytes = 128 << 10
 
+// A reply costs a packet and a wake-up, whatever its number of events. So busy watchers of runs share a rate of replies
+// with those of the same filter. See journal/watch-cost.md.
+const (
+	replyIntervalPerWatcher = time.Millisecond
+	maxReplyInterval        = time.Second
+)
+
 // watchQuery is one WATCH_OBJECTS request. It advances the request's positions in place, each together with the
 // events that it passes. docs/internals/watch.md has the safety argument.
 type watchQuery struct {
@@ -25,13 +32,17 @@ type watchQuery struct {
 	call    *rpc.Call
 	request *protocol.WatchObjectsRequest
 	filter  changelog.Filter
+	// changeLog has every key that filter matches.
+	changeLog *changelog.Log
 	// scope holds the keys that the caller may read. checkAccess sets it.
 	scope    clustermap.Scope
 	response *protocol.WatchObjectsResponse
 	// remainingBytes is the unused part of maxWatchPageBytes.
 	remainingBytes int
-	// isCaughtUp means that the request had to wait for the response, and that it has no backlog.
+	// isCaughtUp means that the request has no backlog, and has waited for the response or has a replyInterval.
 	isCaughtUp bool
+	// replyInterval is the pause of a busy request after each partial reply, or 0.
+	replyInterval time.Duration
 }
 
 func (s *Server) handleWatchObjects(
@@ -39,7 +50,8 @@ func (s *Server) handleWatchObjects(
 ) (rpc.Message, error) {
 	q := &watchQuery{
 		server: s, call: call, request: request, response: &protocol.WatchObjectsResponse{},
-		filter: changelog.Filter{BucketID: request.BucketId, Prefix: request.Prefix, Suffix: request.Suffix},
+		filter:    changelog.Filter{BucketID: request.BucketId, Prefix: request.Prefix, Suffix: request.Suffix},
+		changeLog: s.changeLogs.selectLog(request.Suffix),
 	}
 	err := q.checkAccess()
 	if err != nil {
@@ -119,7 +131,7 @@ func (q *watchQuery) skipExisting(ctx context.Context) error {
 	}
 	q.response.Redirects = redirects
 	for _, read := range reads {
-		window := q.server.changeLog.GetWindow(read.shard.id)
+		window := q.changeLog.GetWindow(read.shard.id)
 		nextIndex, isFound := window.FindIndexAt(startTime)
 		// An earlier client sends no age, and starts its watch at any time during the request.
 		if !isFound && (age > 0) {
@@ -161,9 +173,9 @@ func (q *watchQuery) streamEvents(ctx context.Context) error {
 		return err
 	}
 	for range min(q.request.PartialReplyCount, protocol.MaxPartialWatchReplyCount) {
-		err := q.waitForEvents(ctx)
-		hasOnlyEvents := (len(q.response.Events) > 0) && (len(q.response.Redirects) == 0)
-		if (err != nil) || !q.isCaughtUp || !hasOnlyEvents {
+		startTime := time.Now()
+		err = q.waitForEvents(ctx)
+		if (err != nil) || !q.acceptsPartialReply() {
 			return err
 		}
 		err = q.checkResponse()
@@ -175,8 +187,44 @@ func (q *watchQuery) streamEvents(ctx context.Context) error {
 			return nil
 		}
 		q.response.Events = nil
+		if time.Since(startTime) < q.replyInterval {
+			err = q.pauseReplies(ctx)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return q.waitForEvents(ctx)
+}
+
+// acceptsPartialReply reports whether the request stays open after its response. One without an event spares an idle
+// watcher its next request. A watcher of v0.5.0 gets none, since it leaves a replaced request open.
+func (q *watchQuery) acceptsPartialReply() bool {
+	hasContent := (len(q.response.Events) > 0) || q.call.AcceptsProgress()
+	return q.isCaughtUp && hasContent && (len(q.response.Redirects) == 0) && (q.request.WaitMs > 0)
+}
+
+// pauseReplies lets the events of replyInterval accumulate. Its subscription keeps the request counted.
+func (q *watchQuery) pauseReplies(ctx context.Context) error {
+	subscription, err := q.changeLog.Subscribe(q.filter, nil)
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	return q.waitForSignal(ctx, nil, q.replyInterval)
+}
+
+// waitForSignal holds the request until signal, which may be nil, or until timeout has passed.
+func (q *watchQuery) waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) error {
+	err := q.call.BeginLongPoll()
+	if err != nil {
+		return err
+	}
+	err = async.WaitForSignal(ctx, signal, timeout)
+	if err != nil {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "the watch request was interrupted: %v", err)
+	}
+	return nil
 }
 
 // confirmPositions spares each event of a request with content_type a lookup by its watcher. A watcher's first request
@@ -209,26 +257,25 @@ func (q *watchQuery) confirmPositions(ctx context.Context) error {
 func (q *watchQuery) waitForEvents(ctx context.Context) error {
 	deadline := time.Now().Add(min(time.Duration(q.request.WaitMs)*time.Millisecond, maxWaitTime))
 	for hasWaited := false; ; hasWaited = true {
-		subscription, err := q.server.changeLog.Subscribe(q.filter, q.request.Positions)
+		subscription, err := q.changeLog.Subscribe(q.filter, q.request.Positions)
 		if err != nil {
 			return err
 		}
 		hasBacklog, err := q.readEvents(ctx, subscription.Windows)
-		q.isCaughtUp = hasWaited && !hasBacklog
+		// Other watchers get every version only while the change log has it, so they are never delayed.
+		if q.request.ContentType != "" {
+			q.replyInterval = min(time.Duration(subscription.PeerCount)*replyIntervalPerWatcher, maxReplyInterval)
+		}
+		q.isCaughtUp = !hasBacklog && (hasWaited || (q.replyInterval > 0))
 		hasResult := hasBacklog || (len(q.response.Events) > 0) || (len(q.response.Redirects) > 0)
 		if (err != nil) || hasResult || !time.Now().Before(deadline) {
 			subscription.Close()
 			return err
 		}
-		err = q.call.BeginLongPoll()
-		if err != nil {
-			subscription.Close()
-			return err
-		}
-		err = async.WaitForSignal(ctx, subscription.GetSignal(), time.Until(deadline))
+		err = q.waitForSignal(ctx, subscription.GetSignal(), time.Until(deadline))
 		endIndexes := subscription.Close()
 		if err != nil {
-			return protocol.Errorf(protocol.Code_UNAVAILABLE, "the watch request was interrupted: %v", err)
+			return err
 		}
 		// Every position was at the end of its window, so it passes no matching commit. The change log may have
 		// evicted the commits in between.

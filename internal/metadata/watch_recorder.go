@@ -11,15 +11,12 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// cacheBytesPerChangeLogByte sizes the change log from Options.CacheBytes.
-const cacheBytesPerChangeLogByte = 32
-
-// changeRecorder is a shard's state machine that also copies its commits to the server's change log.
+// changeRecorder is a shard's state machine that also copies its commits to the server's change logs.
 type changeRecorder struct {
 	*shard.Shard
 	*auditRecorder
 	state        *shardState
-	changeLog    *changelog.Log
+	changeLogs   changeLogs
 	appliedIndex uint64
 	// changes is empty outside Publish.
 	changes []changelog.Change
@@ -31,7 +28,7 @@ func (r *changeRecorder) Load(source pebble.Reader) (err error) {
 		return err
 	}
 	r.state.hasConfirmedWatch.Store(false)
-	r.changeLog.ResetReplica(r.state.id, r.appliedIndex)
+	r.changeLogs.resetReplica(r.state.id, r.appliedIndex)
 	return r.Shard.Load(source)
 }
 
@@ -42,7 +39,7 @@ func (r *changeRecorder) Apply(batch *pebble.Batch, index uint64, data []byte) (
 
 func (r *changeRecorder) Publish() {
 	r.Shard.Publish()
-	r.changeLog.AppendChanges(r.state.id, r.changes, r.appliedIndex)
+	r.changeLogs.appendChanges(r.state.id, r.changes, r.appliedIndex)
 	clear(r.changes)
 	r.changes = r.changes[:0]
 }

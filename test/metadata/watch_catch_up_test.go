@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -27,9 +28,18 @@ func (f *fixture) putEmptyRun(prefix string) []reportedVersion {
 	return []reportedVersion{{manifest.Key, manifest.Version, manifest.Size}}
 }
 
-// evictChangeLogs commits more bytes than a server's change log holds.
+// evictChangeLogs commits more bytes than a server's change logs hold. The manifests are in another bucket.
 func (f *fixture) evictChangeLogs(store *objectio.Client) {
 	f.putEmptyPacks(store, "other/%03d"+strings.Repeat("k", 1000), 300)
+	err := f.store.CreateBucket(f.t.Context(), "manifests", client.BucketOptions{})
+	if !errors.Is(err, client.ErrBucketExists) {
+		require.NoError(f.t, err)
+	}
+	for range 64 {
+		key := strings.Repeat("k", 1000) + "/manifest.json"
+		_, err = f.store.Put(f.t.Context(), "manifests", key, strings.NewReader(""), client.PutOptions{})
+		require.NoError(f.t, err)
+	}
 	time.Sleep(time.Second) // Followers apply them later.
 }
 

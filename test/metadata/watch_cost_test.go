@@ -1,7 +1,11 @@
 package metadata_test
 
 import (
+	"context"
 	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,4 +81,80 @@ func TestUnconfirmedLeaderReportsNoRunToANewWatch(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBusyWatchersOfRunsShareRepliesAndALoneRunIsNotDelayed(t *testing.T) {
+	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
+		const watcherCount, runCount = 500, 40
+		var mutex sync.Mutex
+		var replyCount, eventCount int
+		for range watcherCount {
+			watcher := f.startWatcher(f.store, client.WatchOptions{RunsOnly: true, SkipExisting: true})
+			ctx, cancel := context.WithCancel(t.Context())
+			var reader sync.WaitGroup
+			defer reader.Wait()
+			defer cancel()
+			reader.Go(func() {
+				for ctx.Err() == nil {
+					manifests, _ := watcher.ReadObjects(ctx) // An error shows in eventCount.
+					mutex.Lock()
+					replyCount++
+					eventCount += len(manifests)
+					mutex.Unlock()
+				}
+			})
+		}
+		requireCounts := func(expectedRunCount, maxRepliesPerWatcher int) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			require.Equal(t, watcherCount*expectedRunCount, eventCount)
+			require.LessOrEqual(t, replyCount, watcherCount*maxRepliesPerWatcher)
+			replyCount, eventCount = 0, 0
+		}
+		time.Sleep(2 * time.Second)
+		for index := range runCount {
+			f.publishManifests(fmt.Sprint("burst-", index, "-%d"), 1)
+			time.Sleep(20 * time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		requireCounts(runCount, runCount/4)
+		f.publishManifests("lone-%d", 1)
+		time.Sleep(10 * time.Millisecond)
+		requireCounts(1, 1)
+	})
+}
+
+func TestFilesDisplaceNoManifestFromTheChangeLog(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		cursor := f.startWatcher(f.store, client.WatchOptions{RunsOnly: true, SkipExisting: true}).GetCursor()
+		manifests := f.publishManifests("run-%d", 1)
+		f.putEmptyPacks(f.NewObjectClient("publisher"), "files/%03d"+strings.Repeat("k", 1000), 300)
+		watcher := f.startWatcher(f.store, client.WatchOptions{RunsOnly: true, Cursor: cursor})
+		f.requireReports(watcher, time.Second, manifests)
+		require.Zero(t, f.sumMetadataMetric(scannedRowsMetric))
+	})
+}
+
+func TestIdleWatchRequestStaysOpenWithPartialReplies(t *testing.T) {
+	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
+		f.publishManifests("run-%d", 1)
+		const partialReplyCount = 3
+		var replyCount atomic.Int64
+		call := rpc.Request{
+			Method: protocol.Method_WATCH_OBJECTS,
+			Message: &protocol.WatchObjectsRequest{
+				BucketId: f.bucketID, Prefix: "other/", WaitMs: 1000, PartialReplyCount: partialReplyCount,
+				Positions: []*protocol.WatchPosition{{NextIndex: protocol.FirstWatchIndex + 1}},
+			},
+			OnProvisional: func([]byte) { replyCount.Add(1) },
+		}
+		address := f.refreshView().NodeByName(f.GetLeader(0).Config.Name).Address
+		_, err := f.router.Pool().Call(t.Context(), address, call)
+		require.NoError(t, err)
+		require.Zero(t, replyCount.Load(), "a watcher of v0.5.0 cannot cancel its request")
+		call.OnProgress = func() {}
+		_, err = f.router.Pool().Call(t.Context(), address, call)
+		require.NoError(t, err)
+		require.EqualValues(t, partialReplyCount, replyCount.Load())
+	})
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// maxSubscriptionCount bounds a server's open watch requests.
+// maxSubscriptionCount bounds the open watch requests of a Log.
 const maxSubscriptionCount = 20_000
 
 // Filter selects the keys of a bucket that have both Prefix and Suffix, which may overlap.
@@ -41,10 +41,15 @@ type waiterIndex struct {
 	// groupCounts is keyed by bucket ID. It has no empty map and no count of 0.
 	groupCounts       map[protocol.BucketID]map[filterLengths]int
 	subscriptionCount int
+	// countsByFilter divides subscriptionCount, and so includes woken subscriptions. It has no count of 0.
+	countsByFilter map[Filter]int
 }
 
 func newWaiterIndex() waiterIndex {
-	return waiterIndex{groups: map[Filter]*waiterGroup{}, groupCounts: map[protocol.BucketID]map[filterLengths]int{}}
+	return waiterIndex{
+		groups: map[Filter]*waiterGroup{}, groupCounts: map[protocol.BucketID]map[filterLengths]int{},
+		countsByFilter: map[Filter]int{},
+	}
 }
 
 func (w *waiterIndex) getOrAddGroup(filter Filter) *waiterGroup {
@@ -78,8 +83,10 @@ func (w *waiterIndex) removeGroup(filter Filter) {
 type Subscription struct {
 	// Windows has one element for each position that was passed to Subscribe.
 	Windows []Window
-	log     *Log
-	group   *waiterGroup
+	// PeerCount is the number of other subscriptions with the same filter that were open at Subscribe.
+	PeerCount int
+	log       *Log
+	group     *waiterGroup
 }
 
 // Subscribe atomically reads the windows of the positions' shards and begins to observe later commits.
@@ -94,6 +101,8 @@ func (l *Log) Subscribe(filter Filter, positions []*protocol.WatchPosition) (*Su
 		subscription.Windows[index] = l.getReplicaLocked(position.ShardId).Window
 	}
 	l.waiters.subscriptionCount++
+	subscription.PeerCount = l.waiters.countsByFilter[filter]
+	l.waiters.countsByFilter[filter]++
 	subscription.group = l.waiters.getOrAddGroup(filter)
 	subscription.group.subscriptionCount++
 	return subscription, nil
@@ -110,6 +119,10 @@ func (s *Subscription) Close() (endIndexes []uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.waiters.subscriptionCount--
+	l.waiters.countsByFilter[s.group.filter]--
+	if l.waiters.countsByFilter[s.group.filter] == 0 {
+		delete(l.waiters.countsByFilter, s.group.filter)
+	}
 	if s.group.endIndexes != nil {
 		return s.group.endIndexes
 	}
