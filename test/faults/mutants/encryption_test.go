@@ -42,6 +42,10 @@ func TestEachRuleOfEncryptionHasAFailingTest(t *testing.T) {
 			substitution{"internal/protocol/span.go", "return !l.Span.IsEncrypted() && ", "return "},
 			"./internal/metadata/shard", "TestRetryWithAnotherKeyReplaysItsOutcome",
 		},
+		"old-client-refusal": {
+			substitution{"internal/rpc/release.go", "if c.supportsSiblingGroups ||", "if true ||"},
+			"./internal/rpc", "TestEarlierClientReachesNoBucketWithSiblingGroups",
+		},
 		"layout-needs-every-node": {
 			substitution{"internal/metadata/control/object_layout.go", "if index >= 0 {", "if false {"},
 			"./internal/metadata/control", "TestObjectLayoutRisesOnlyWithEveryNodeAndNeverFalls",
