@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
-	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -186,23 +184,6 @@ func probeCreationPermissions(root *os.Root) (fs.FileMode, error) {
 		return 0, err
 	}
 	return info.Mode().Perm(), root.Remove(markerName)
-}
-
-// checkEntriesExist detects a removal by a program that ignores the lock. finishDirectories has opened the directories.
-func (t *Tree) checkEntriesExist() error {
-	for _, paths := range []iter.Seq[string]{t.layout.listFilePaths, maps.Keys(t.layout.LinkTargets)} {
-		for entryPath := range paths {
-			// Root opens each element of a path, but also accepts one that is too long for one system call.
-			_, err := os.Lstat(filepath.Join(t.root.Name(), entryPath))
-			if err != nil {
-				_, err = t.root.Lstat(entryPath)
-			}
-			if err != nil {
-				return fmt.Errorf("check the staging directory %s: %w", t.root.Name(), err)
-			}
-		}
-	}
-	return nil
 }
 
 // pruneDirectory removes all entries below directoryPath except
