@@ -1,15 +1,31 @@
 package client_test
 
 import (
+	"context"
+	"maps"
+	"net"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
+
+const downloadRoundTrip = 20 * time.Millisecond
+
+// delayReader gives the host "reader" a round trip of downloadRoundTrip. Nothing else takes simulated time.
+func (f *fixture) delayReader() {
+	for _, node := range f.ListNodes("") {
+		f.Network.SetDelay("reader", node.Config.Name, downloadRoundTrip)
+	}
+}
+
+func findMaxCount(counts map[time.Time]int) int { return slices.Max(slices.Collect(maps.Values(counts))) }
 
 // The run needs two windows of lookups. Each of its packs has one data fragment.
 func TestDownloadReadsEachPackOnce(t *testing.T) {
@@ -18,18 +34,62 @@ func TestDownloadReadsEachPackOnce(t *testing.T) {
 	runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
 		_, err := f.publishRun(writeUniformRun(t, fileCount, fileBytes), "run")
 		require.NoError(t, err)
-		var mutex sync.Mutex
-		requestCounts := map[protocol.Method]int{}
-		store := f.newHookedClient(func(method protocol.Method, _ []byte) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			requestCounts[method]++
-		})
+		store, recorder := f.newRecordedClient("reader", admin.Grant{Bucket: bucket, CanRead: true})
 		run, err := store.Download(f.ctx, bucket, "run", t.TempDir(), client.DownloadOptions{})
 		require.NoError(t, err)
 		require.Equal(t, fileCount, run.TransferredCount)
-		mutex.Lock()
-		defer mutex.Unlock()
-		require.LessOrEqual(t, requestCounts[protocol.Method_READ_FRAGMENT], shardCount+manifestFragmentCount)
+		readCount := countRequests(recorder.takeRequests(), "READ_FRAGMENT")
+		require.LessOrEqual(t, readCount, shardCount+manifestFragmentCount)
 	})
+}
+
+func TestBatchesInFlightHoldAQuarterOfTheRun(t *testing.T) {
+	const fileCount, fileBytes = 160, 256 << 10
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		_, err := f.publishRun(writeUniformRun(t, fileCount, fileBytes), "run")
+		require.NoError(t, err)
+		f.delayReader()
+		fileCountsByTime := map[time.Time]int{}
+		options := client.VerifyOptions{Progress: func(client.Progress) { fileCountsByTime[time.Now()]++ }}
+		_, err = f.newClient("reader").Verify(f.ctx, bucket, "run", options)
+		require.NoError(t, err)
+		require.LessOrEqual(t, findMaxCount(fileCountsByTime), fileCount/4)
+	})
+}
+
+// The first requests need only some servers of the stripe, whose fragments stay on the regular connections.
+func TestServersOfAStripeAreDialedTogether(t *testing.T) {
+	const dataFragmentCount = 8
+	configure := func(options *simcluster.Options) {
+		useOneShard(options)
+		options.StorageCount, options.Settings.DataFragments = 17, dataFragmentCount
+	}
+	for name, fileCount := range map[string]int{"pack": 30, "large file": 1} {
+		t.Run(name, func(t *testing.T) {
+			runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+				_, err := f.publishRun(writeUniformRun(t, fileCount, (1800<<10)/fileCount), "run")
+				require.NoError(t, err)
+				f.delayReader()
+				var mutex sync.Mutex
+				dialCountsByTime := map[time.Time]int{}
+				config := f.NewClientConfig("reader")
+				dial := config.Dial
+				config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					mutex.Lock()
+					dialCountsByTime[time.Now()]++
+					mutex.Unlock()
+					return dial(ctx, address)
+				}
+				store, err := client.New(config)
+				require.NoError(t, err)
+				_, err = store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
+				require.NoError(t, err)
+				require.NoError(t, store.Close())
+				mutex.Lock()
+				defer mutex.Unlock()
+				// The manifest may have opened one of them.
+				require.GreaterOrEqual(t, findMaxCount(dialCountsByTime), dataFragmentCount-1)
+			})
+		})
+	}
 }

@@ -89,6 +89,7 @@ func (e *extentReader) acquireExtent(offset, requiredEnd int64) (*extent, error)
 			return nil, err
 		}
 		acquired, mustFetch = e.addOwnExtent(read, offset)
+		e.preconnectAfter(read)
 	}
 	e.readAhead(offset, requiredEnd)
 	if mustFetch {
@@ -101,6 +102,15 @@ func (e *extentReader) acquireExtent(offset, requiredEnd int64) (*extent, error)
 		return nil, acquired.err
 	}
 	return acquired, nil
+}
+
+// preconnectAfter dials the servers of the rest of read's span, which a growing read-ahead would reach one by one.
+func (e *extentReader) preconnectAfter(read plannedRead) {
+	end := min(int64(read.Located.Span.Size), e.window.end-int64(read.Located.ObjectOffset))
+	if !e.window.isSpeculative && (int64(read.End) < end) {
+		remainder := stripeio.SpanRange{Located: read.Located, Offset: read.End, End: int(end)}
+		e.reader.client.transfer.PreconnectForReads(slices.Values([]stripeio.SpanRange{remainder}))
+	}
 }
 
 // findExtent acquires the extent that holds offset, if there is one. It first drops the extents that the sequence has

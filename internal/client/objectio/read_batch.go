@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -16,12 +20,16 @@ import (
 // not deliver is left to Get. See journal/batched-reads.md.
 
 const (
-	// maxBatchReadObjects bounds the objects of one read, which its caller processes one after the other.
+	// maxBatchReadObjects bounds the objects of one read, which its caller usually processes one after the other.
 	maxBatchReadObjects = 64
 	// maxGapBytes bounds the unselected bytes between two objects of a read. More would cost as much as a request.
 	maxGapBytes = 16 << 10
 	// hedgedReadFactor weighs a read in a PackWindow. On a slow link its hedges fetch the bytes of other fragments too.
 	hedgedReadFactor = 4
+	// maxPreconnectedReadCount is the number of reads that start within a few round trips.
+	maxPreconnectedReadCount = 32
+	// A visit that takes slowVisitDuration has probably waited for a device or a file server.
+	slowVisitDuration = 500 * time.Microsecond
 )
 
 // BatchRead is a group of objects that one read fetches, or that are all inline.
@@ -32,7 +40,10 @@ type BatchRead struct {
 	ByteCount int64
 	// Window, if set, divides the read while the link may be slow.
 	Window *PackWindow
-	states []KeyState
+	// ExtraVisitors, if set, bounds the goroutines that are added while calls of visit are slow, as a sync is.
+	// Those calls are then concurrent.
+	ExtraVisitors *semaphore.Weighted
+	states        []KeyState
 }
 
 // IsReadableInBatch reports whether the lookup has located all of an object below MaxMemberBytes.
@@ -93,6 +104,24 @@ func planBatchRead(states []KeyState, indexes []int) BatchRead {
 	return read
 }
 
+// PreconnectForReads dials the servers of the first of reads, which a PackWindow would reach over several rounds.
+func (c *Client) PreconnectForReads(reads []BatchRead) {
+	c.transfer.PreconnectForReads(func(yield func(stripeio.SpanRange) bool) {
+		for _, read := range reads[:min(len(reads), maxPreconnectedReadCount)] {
+			for _, index := range read.Indexes {
+				state := &read.states[index]
+				if (state.located != nil) && !yield(state.getWholeRange()) {
+					return
+				}
+			}
+		}
+	})
+}
+
+func (s *KeyState) getWholeRange() stripeio.SpanRange {
+	return stripeio.SpanRange{Located: s.located, End: int(s.Info.Size)}
+}
+
 // ReadBatch calls visit for each object of read in turn, until that fails. With isRead, content is that of the
 // version in the object's state, has passed its checksum, and is valid until visit returns.
 // Otherwise the read has failed or its lease has run out, and Get either reads the object or reports the cause.
@@ -112,7 +141,8 @@ func (c *Client) ReadBatch(
 		if err != nil {
 			return ConvertError(ctx, err, ErrUnavailable)
 		}
-		part := BatchRead{Indexes: read.Indexes[:objectCount], states: read.states}
+		part := read
+		part.Indexes = read.Indexes[:objectCount]
 		startTime := time.Now()
 		onFetched := func() { read.Window.releaseWeight(weight, time.Since(startTime)) }
 		err = c.readObjects(ctx, part, onFetched, visit)
@@ -131,7 +161,12 @@ func (c *Client) readObjects(
 	stored, isFetched := c.fetchSpans(ctx, read)
 	defer stored.Release()
 	onFetched()
-	for position, index := range read.Indexes {
+	if !isFetched && (read.states[read.Indexes[0]].located != nil) {
+		// Each visit sends its own requests then, over a link that may be slow.
+		read.ExtraVisitors = nil
+	}
+	return visitPositions(len(read.Indexes), read.ExtraVisitors, func(position int) error {
+		index := read.Indexes[position]
 		state := &read.states[index]
 		content := state.inlineData
 		var plaintext *buffer.Buffer
@@ -139,14 +174,45 @@ func (c *Client) readObjects(
 			plaintext, _ = stored.DecodeRange(position)
 			content = plaintext.GetBytes()
 		}
+		defer plaintext.Release()
 		isRead := (int64(len(content)) == state.Info.Size) && (verifyInlineData(state.Info, content) == nil)
-		err := visit(index, content, isRead)
-		plaintext.Release()
-		if err != nil {
-			return err
+		return visit(index, content, isRead)
+	})
+}
+
+// visitPositions calls visit for each position below positionCount, and starts no call after an error.
+// Each slow call adds a goroutine if extraVisitors, which may be nil, has a slot for it.
+func visitPositions(positionCount int, extraVisitors *semaphore.Weighted, visit func(position int) error) error {
+	var startedCount atomic.Int64
+	var group errgroup.Group
+	var visitRemaining func() error
+	visitRemaining = func() error {
+		for {
+			position := int(startedCount.Add(1)) - 1
+			if position >= positionCount {
+				return nil
+			}
+			startTime := time.Now()
+			err := visit(position)
+			if err != nil {
+				startedCount.Store(int64(positionCount))
+				return err
+			}
+			needsVisitor := (time.Since(startTime) >= slowVisitDuration) && (int(startedCount.Load())+1 < positionCount)
+			if !needsVisitor || (extraVisitors == nil) {
+				continue
+			}
+			isAcquired := extraVisitors.TryAcquire(1)
+			if isAcquired {
+				group.Go(func() error {
+					defer extraVisitors.Release(1)
+					return visitRemaining()
+				})
+			}
 		}
 	}
-	return nil
+	err := visitRemaining()
+	return cmp.Or(err, group.Wait())
 }
 
 // fetchSpans reads the spans of read, unless its objects are inline, in one step.
@@ -160,7 +226,7 @@ func (c *Client) fetchSpans(ctx context.Context, read BatchRead) (_ stripeio.Sto
 	byteCount := 0
 	for position, index := range read.Indexes {
 		state := &read.states[index]
-		ranges[position] = stripeio.SpanRange{Located: state.located, End: int(state.Info.Size)}
+		ranges[position] = state.getWholeRange()
 		byteCount += int(state.Info.Size)
 	}
 	stored, err := runInWindow(ctx, byteCount, func() (stripeio.StoredRanges, error) {

@@ -3,13 +3,27 @@ package runs
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// The first use of a page costs more than the bytes that it receives. So the batches of a run reuse their buffers
+	// in at least minReadRoundCount rounds, and those of concurrent runs take similar times. See
+	// journal/download-cost.md. minReadBudgetBytes exceeds every BatchRead.
+	minReadRoundCount  = 4
+	minReadBudgetBytes = 8 << 20
+	// Up to maxVisitorCount further files are processed at a time while the local file system is slow.
+	maxVisitorCount       = 256
+	descriptorsPerVisitor = 32
 )
 
 // lookUpFiles returns the state of each file's key below directory. A key that is too long counts as absent.
@@ -110,6 +124,10 @@ type storedFileTransfers struct {
 	progress   *progressCounter
 	process    storedFileProcessor
 	packWindow objectio.PackWindow
+	// readBudget holds the bytes of each batch from its request until its files are processed.
+	readBudget *semaphore.Weighted
+	// extraVisitors is nil with an explicit concurrency.
+	extraVisitors *semaphore.Weighted
 }
 
 // processStoredFiles is processFiles for all files of lookup. Those that it does not select come first.
@@ -119,6 +137,12 @@ func (c *Client) processStoredFiles(
 ) error {
 	t := &storedFileTransfers{
 		client: c, lookup: lookup, progress: newProgressCounter(lookup.files, report), process: process,
+	}
+	t.readBudget = semaphore.NewWeighted(math.MaxInt64)
+	if concurrency <= 0 {
+		t.readBudget = semaphore.NewWeighted(max(sumSizes(lookup.files)/minReadRoundCount, minReadBudgetBytes))
+		visitorCount := min(rpc.GetDescriptorLimit()/descriptorsPerVisitor, maxVisitorCount)
+		t.extraVisitors = semaphore.NewWeighted(int64(visitorCount))
 	}
 	return runTransfers(ctx, concurrency, t.submitAll)
 }
@@ -138,11 +162,11 @@ func (t *storedFileTransfers) submitAll(ctx context.Context, submit transferSubm
 		}
 	}
 	return t.client.forEachFileWindow(ctx, t.lookup, func(window fileWindow) error {
-		return t.submitWindow(submit, window)
+		return t.submitWindow(ctx, submit, window)
 	})
 }
 
-func (t *storedFileTransfers) submitWindow(submit transferSubmitter, window fileWindow) error {
+func (t *storedFileTransfers) submitWindow(ctx context.Context, submit transferSubmitter, window fileWindow) error {
 	readsContent := t.lookup.options.LocatesContent
 	var readIndexes []int
 	for index, file := range window.files {
@@ -156,9 +180,16 @@ func (t *storedFileTransfers) submitWindow(submit transferSubmitter, window file
 			return err
 		}
 	}
-	for _, read := range objectio.PlanBatchReads(window.states, readIndexes) {
-		read.Window = &t.packWindow
-		err := submit(read.ByteCount, func(ctx context.Context) error {
+	reads := objectio.PlanBatchReads(window.states, readIndexes)
+	t.client.objects.PreconnectForReads(reads)
+	for _, read := range reads {
+		read.Window, read.ExtraVisitors = &t.packWindow, t.extraVisitors
+		err := t.readBudget.Acquire(ctx, read.ByteCount)
+		if err != nil {
+			return objectio.ConvertError(ctx, err, objectio.ErrUnavailable)
+		}
+		err = submit(read.ByteCount, func(ctx context.Context) error {
+			defer t.readBudget.Release(read.ByteCount)
 			return t.client.objects.ReadBatch(ctx, read, func(index int, content []byte, isRead bool) error {
 				return t.processFile(ctx, window.files[index], batchedFile{isMatched: isRead, content: content})
 			})
