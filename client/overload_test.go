@@ -199,3 +199,30 @@ func TestWaitForAdmissionCausesNoLeaseRenewal(t *testing.T) {
 		require.Equal(t, getCount, f.countLookups()-initialLookupCount)
 	})
 }
+
+// The callers in the middle of an object fill the links. Each that ends its object then waits for a slot.
+func TestFixedCallersOfLargeGetsAreNotRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("transfers about 500 MB")
+	}
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		const callerCount, objectBytes = 64, 6 << 20
+		f.putData("key", make([]byte, objectBytes))
+		for _, node := range f.listStorageNodes() {
+			f.Network.SetBandwidth(node.Config.Name, "client", 1<<20)
+		}
+		endTime := time.Now().Add(40 * time.Second)
+		var callers errgroup.Group
+		for index := range callerCount {
+			rangeBytes := int64(objectBytes * (3*index + callerCount) / (4 * callerCount))
+			options := client.GetOptions{Range: &client.Range{Length: rangeBytes}}
+			callers.Go(func() (err error) {
+				for (err == nil) && time.Now().Before(endTime) {
+					_, err = f.store.GetTo(f.ctx, bucket, "key", io.Discard, options)
+				}
+				return err
+			})
+		}
+		require.NoError(t, callers.Wait())
+	})
+}

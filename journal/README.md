@@ -142,6 +142,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Overload control](overload.md)
 - [Isolating access keys, and telling a stall from an overload](key-isolation.md)
 - [Admission by measured saturation](admission.md)
+- [Ending an overload, and what saturation adds to a run](overload-state.md)
 
 ## Monitoring
 

@@ -83,6 +83,15 @@ type Step struct {
 	startStepCount int
 	// group is set by AdmitGroupMember.
 	group any
+	// operation is set by ContinueOperation.
+	operation *Operation
+}
+
+// Operation makes the concurrent steps of one caller, such as a reader's read-ahead, count once in the queue bound.
+// Its steps belong to one access key. The zero value is ready for use.
+type Operation struct {
+	// stepCount is guarded by Limiter.mutex.
+	stepCount int
 }
 
 func (s *Step) recordStartLocked() {
@@ -117,10 +126,22 @@ func (l *Limiter) AdmitOperation(ctx context.Context, first, next Resource) (ste
 
 // StartStep returns a later step of an admitted operation. It never waits, so it has priority over new operations.
 func (l *Limiter) StartStep(ctx context.Context, resource Resource) Step {
+	return l.ContinueOperation(ctx, nil, resource)
+}
+
+// ContinueOperation is StartStep for one of several concurrent steps of operation, which may be nil.
+// Work that needs no slot takes a step without a resource. Otherwise its callers would be missing from the queue bound,
+// and count as growth when they start their next operation.
+func (l *Limiter) ContinueOperation(ctx context.Context, operation *Operation, resource Resource) Step {
 	keyID := GetKeyID(ctx)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	step := l.openStepLocked(keyID)
+	if operation != nil {
+		step.operation = operation
+		step.bound.openCount -= min(operation.stepCount, 1)
+		operation.stepCount++
+	}
 	step.current = l.getWindowLocked(resource)
 	if step.current != nil {
 		step.current.stepCount++
@@ -192,7 +213,7 @@ func (l *Limiter) acquireSlotLocked(
 		w.admissionTime = now
 		return w, nil
 	}
-	l.detectOverloadLocked(keyID, now)
+	l.detectOverloadLocked(keyID, w, now)
 	err := l.waitForSlotLocked(ctx, w, keyID, arrivalTime)
 	isQueueServed := (keyID == unboundedKeyID) && (time.Since(l.boundsByKey[keyID].answerTime) < l.Timeout)
 	if errors.Is(err, context.DeadlineExceeded) && (ctx.Err() == nil) && isQueueServed {
@@ -204,25 +225,23 @@ func (l *Limiter) acquireSlotLocked(
 	return w, nil
 }
 
-// detectOverloadLocked precedes each wait. It starts an overload if the key's queue exceeds its bound.
-func (l *Limiter) detectOverloadLocked(keyID string, now time.Time) {
-	bound := l.boundsByKey[keyID]
-	if (keyID == unboundedKeyID) || bound.isOverloaded(now) {
+// detectOverloadLocked precedes each wait, for a slot in full. It refuses the key's backlog when shedding begins.
+func (l *Limiter) detectOverloadLocked(keyID string, full *window, now time.Time) {
+	if keyID == unboundedKeyID {
 		return
 	}
-	var queueDelay, latency time.Duration
+	queue := queueState{maxDelay: l.MaxQueueDelay, latency: full.latestLatency}
 	for _, w := range l.windows {
-		queueDelay = max(queueDelay, w.waiters.getDelay(keyID, now))
+		queue.delay = max(queue.delay, w.waiters.getDelay(keyID, now))
 		if w.waiters.length > 0 {
-			latency = max(latency, w.latestLatency)
+			queue.latency = max(queue.latency, w.latestLatency)
 		}
 	}
-	bound.updateBound(now, queueDelay < l.MaxQueueDelay, latency)
-	if bound.openCount <= bound.maxOpenCount {
+	mustRefuseBacklog := l.boundsByKey[keyID].recordWaiter(now, queue)
+	if !mustRefuseBacklog {
 		return
 	}
 	// Without its backlog, the client is back to normal as soon as the overload ends.
-	bound.refusalTime = now
 	for _, w := range l.windows {
 		if w.waiters.getDelay(keyID, now) >= overloadQueueDelay {
 			w.waiters.removeWaitersSince(keyID, now.Add(-maxRefusalDelay), ErrOverloaded)
@@ -236,7 +255,7 @@ func (l *Limiter) waitForSlotLocked(ctx context.Context, w *window, keyID string
 	bound := l.boundsByKey[keyID]
 	_, hasDeadline := ctx.Deadline()
 	cancel := func() {}
-	if bound.isOverloaded(time.Now()) && (time.Since(arrivalTime) < maxRefusalDelay) {
+	if (bound.phase == phaseShedding) && (time.Since(arrivalTime) < maxRefusalDelay) {
 		ctx, cancel = context.WithDeadlineCause(ctx, arrivalTime.Add(overloadQueueDelay), ErrOverloaded)
 	} else if !hasDeadline {
 		ctx, cancel = context.WithTimeout(ctx, l.Timeout)
@@ -250,6 +269,7 @@ func (l *Limiter) waitForSlotLocked(ctx context.Context, w *window, keyID string
 	err := w.waiters.waitForResult(ctx, &l.mutex, queued)
 	l.mutex.Lock()
 	bound.waitingCount--
+	bound.waitEndTime = time.Now()
 	if (err != nil) && errors.Is(context.Cause(ctx), ErrOverloaded) {
 		bound.refusalTime = time.Now()
 		return ErrOverloaded
@@ -327,7 +347,12 @@ func (s Step) releaseSlotsLocked() {
 	if s.group != nil {
 		delete(s.limiter.occupiedGroups, s.group)
 	}
-	s.bound.openCount--
+	if s.operation != nil {
+		s.operation.stepCount--
+	}
+	if (s.operation == nil) || (s.operation.stepCount == 0) {
+		s.bound.openCount--
+	}
 	if s.next != nil {
 		s.next.reservedCount--
 	}

@@ -197,7 +197,8 @@ func TestOperationIsNotRefusedAtNextWindowAfterLongWait(t *testing.T) {
 		}
 		time.AfterFunc(2*time.Second, func() {
 			limiter.mutex.Lock()
-			limiter.boundsByKey[""].refusalTime = time.Now()
+			bound := limiter.boundsByKey[""]
+			bound.phase, bound.refusalTime = phaseShedding, time.Now()
 			limiter.mutex.Unlock()
 			steps[0].ReleaseSlots()
 		})

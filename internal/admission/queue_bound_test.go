@@ -15,8 +15,9 @@ func measureGrowthDuration(latency time.Duration) time.Duration {
 	for now := startTime; ; now = now.Add(arrivalInterval) {
 		bound.answerTime = now
 		bound.openCount++
-		bound.updateBound(now, now.Sub(startTime) < DefaultMaxQueueDelay, latency)
-		if bound.openCount > bound.maxOpenCount {
+		queue := queueState{delay: now.Sub(startTime), maxDelay: DefaultMaxQueueDelay, latency: latency}
+		mustRefuseBacklog := bound.recordWaiter(now, queue)
+		if mustRefuseBacklog {
 			return now.Sub(startTime)
 		}
 		bound.waitingCount++

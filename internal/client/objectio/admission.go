@@ -122,11 +122,14 @@ func (c *Client) StagePack(ctx context.Context, t Target, data []byte, spanCount
 }
 
 // readPieces counts only a reader's first read in the storage window, so that a long read blocks no new operation.
-func (c *Client) readPieces(ctx context.Context, read plannedRead, isFirst bool) ([]*buffer.Buffer, error) {
-	var step admission.Step
+func (c *Client) readPieces(
+	ctx context.Context, operation *admission.Operation, read plannedRead, isFirst bool,
+) ([]*buffer.Buffer, error) {
+	resource := noResource
 	if isFirst {
-		step = c.limiter.StartStep(ctx, fragmentReads)
+		resource = fragmentReads
 	}
+	step := c.limiter.ContinueOperation(ctx, operation, resource)
 	pieces, err := c.transfer.NewSpanRead(ctx, read.SpanRange).ReadPieces(ctx)
 	endStep(step, read.CountBytes(), err)
 	return pieces, err

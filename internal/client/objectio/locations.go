@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
@@ -26,6 +27,7 @@ type locations struct {
 	versionID VersionID
 	size      int64
 	hasRead   atomic.Bool
+	operation admission.Operation
 
 	mutex sync.Mutex
 	// windows is ordered from newest to oldest.
@@ -190,7 +192,7 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 	for retryIndex := 0; ; retryIndex++ {
 		hasRead := l.hasRead.Swap(true)
 		pieces, err := runInWindow(ctx, read.CountBytes(), func() ([]*buffer.Buffer, error) {
-			return l.client.readPieces(ctx, read, !hasRead)
+			return l.client.readPieces(ctx, &l.operation, read, !hasRead)
 		})
 		if err == nil {
 			l.recordRead(read.CountBytes(), time.Since(startedAt), !hasRead)

@@ -291,6 +291,8 @@ func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, fi
 		reader.releaseStripe(firstStripe)
 		return err
 	}
+	// The stripes hold no slot, but their caller counts in the queue bound.
+	defer s.client.limiter.StartStep(ctx, noResource).ReleaseSlots()
 	part, err := s.client.newPartPipeline(s.target, s.uploadID, reader, s.options.Progress).run(ctx, firstStripe)
 	if err != nil {
 		return err
