@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"testing/fstest"
@@ -106,5 +107,32 @@ func TestDownloadDoesNotWaitForADeletedFile(t *testing.T) {
 		directory, result := f.startDownload(client.DownloadOptions{WaitTimeout: time.Minute})
 		require.NoError(t, <-result, "the file of the copy is retained")
 		requireRun(t, run, directory)
+	})
+}
+
+func TestWaitingDownloadLooksUpAPublishedManifestOnce(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		countLookups := func() (lookupCount float64) {
+			for _, node := range f.ListNodes(config.RoleMetadata) {
+				lookupCount += testutil.ReadMetric(t, node.GetRunning().Metrics(), "cpstore_metadata_lookup_seconds")
+			}
+			return lookupCount
+		}
+		// The manifest of these files is not inline.
+		run := fstest.MapFS{}
+		for index := range 100 {
+			run[fmt.Sprintf("%0200d", index)] = &fstest.MapFile{}
+		}
+		f.publishFiles(bucket, "copy", run)
+		countDownloadLookups := func(options client.DownloadOptions) float64 {
+			previousCount := countLookups()
+			directory, result := f.startDownload(options)
+			require.NoError(t, <-result)
+			requireRun(t, run, directory)
+			return countLookups() - previousCount
+		}
+		// The metric omits a lookup that may wait.
+		require.Equal(t, countDownloadLookups(client.DownloadOptions{})-1,
+			countDownloadLookups(client.DownloadOptions{Wait: true}))
 	})
 }

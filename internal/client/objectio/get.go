@@ -54,6 +54,8 @@ type GetOptions struct {
 	OnStart func(length int64)
 
 	guard LookupGuard
+	// awaited is the lookup of WaitForContent, or empty.
+	awaited LookupResult
 }
 
 // Reader reads one version of an object, even if the key is overwritten or
@@ -112,7 +114,7 @@ func (c *Client) openReader(
 		onProvisional = fetch.start
 	}
 	startTime := time.Now()
-	info, response, err := c.lookUpInfo(ctx, t, request, options.guard, onProvisional)
+	info, response, err := c.lookUpContent(ctx, t, request, options, onProvisional)
 	// A reply that took a whole lease may name a reclaimed version. A late lookup must not reopen a read session.
 	hasExpired := (err == nil) && (time.Since(response.requestedAt) >= c.GetSettings().ReadLease())
 	if hasExpired && (options.IfVersion == 0) && (options.guard.Request == nil) {
@@ -159,6 +161,18 @@ func (c *Client) openReader(
 		return nil, ErrClosed
 	}
 	return r, nil
+}
+
+// lookUpContent needs no request while the lookup of WaitForContent has half of its read lease left.
+func (c *Client) lookUpContent(
+	ctx context.Context, t Target, request *protocol.LookupRequest, options GetOptions, onProvisional func([]byte),
+) (ObjectInfo, LookupResult, error) {
+	awaited := options.awaited
+	if (awaited.LookupResponse == nil) || (time.Since(awaited.requestedAt) >= c.GetSettings().ReadLease()/2) {
+		return c.lookUpInfo(ctx, t, request, options.guard, onProvisional)
+	}
+	info, err := decodeLookup(t, awaited)
+	return info, awaited, err
 }
 
 // Info describes the version that r reads.

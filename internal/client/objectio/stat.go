@@ -51,11 +51,16 @@ func (c *Client) lookUpInfo(
 	if err != nil {
 		return ObjectInfo{}, LookupResult{}, err
 	}
+	info, err := decodeLookup(t, response)
+	return info, response, err
+}
+
+func decodeLookup(t Target, response LookupResult) (ObjectInfo, error) {
 	info, err := NewObjectInfo(t.bucket, t.Key, response.Object)
 	if err == nil {
 		info.Parts, err = newPartInfos(response.Parts)
 	}
-	return info, response, err
+	return info, err
 }
 
 // Stat describes a key's current version, or fails with ErrNotFound.
@@ -91,23 +96,39 @@ func (c *Client) StatGuarded(
 // bucket has been found, Wait continues through outages.
 func (c *Client) Wait(ctx context.Context, bucket, key string, afterVersion uint64) (info ObjectInfo, err error) {
 	err = c.RunWithKey(ctx, "wait for", bucket, key, func(t Target) error {
-		info, err = c.waitForVersion(ctx, t, afterVersion)
+		info, _, err = c.waitForVersion(ctx, t, &protocol.LookupRequest{AfterVersion: afterVersion})
 		return err
 	})
 	return info, err
 }
 
-func (c *Client) waitForVersion(ctx context.Context, t Target, afterVersion uint64) (ObjectInfo, error) {
+// WaitForContent is Wait for any version. With options, a Get of the whole key opens that version without a lookup,
+// or the current one if the read lease requires a lookup.
+func (c *Client) WaitForContent(
+	ctx context.Context, bucket, key string,
+) (info ObjectInfo, options GetOptions, err error) {
+	err = c.RunWithKey(ctx, "wait for", bucket, key, func(t Target) error {
+		request := &protocol.LookupRequest{Length: MaxObjectBytes, IncludeParts: true}
+		info, options.awaited, err = c.waitForVersion(ctx, t, request)
+		return err
+	})
+	return info, options, err
+}
+
+// waitForVersion sets the wait_ms of request.
+func (c *Client) waitForVersion(
+	ctx context.Context, t Target, request *protocol.LookupRequest,
+) (ObjectInfo, LookupResult, error) {
 	waitDuration := max(min(maxLookupWait, c.timeout/2), time.Millisecond)
+	request.WaitMs = uint32(waitDuration.Milliseconds())
 	for retryIndex := 0; ctx.Err() == nil; {
 		startedAt := time.Now()
-		request := &protocol.LookupRequest{WaitMs: uint32(waitDuration.Milliseconds()), AfterVersion: afterVersion}
-		info, _, err := c.lookUpInfo(ctx, t, request, LookupGuard{}, nil)
+		info, response, err := c.lookUpInfo(ctx, t, request, LookupGuard{}, nil)
 		switch {
-		case err == nil && info.Version > afterVersion:
-			return info, nil
+		case err == nil && info.Version > request.AfterVersion:
+			return info, response, nil
 		case err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrUnavailable):
-			return ObjectInfo{}, err
+			return ObjectInfo{}, LookupResult{}, err
 		case time.Since(startedAt) < waitDuration/2:
 			_ = async.Sleep(ctx, async.ComputeBackoff(retryIndex, minWaitBackoff, waitDuration/2))
 			retryIndex++
@@ -115,5 +136,5 @@ func (c *Client) waitForVersion(ctx context.Context, t Target, afterVersion uint
 			retryIndex = 0
 		}
 	}
-	return ObjectInfo{}, fmt.Errorf("no version above %d appeared: %w", afterVersion, ctx.Err())
+	return ObjectInfo{}, LookupResult{}, fmt.Errorf("no version above %d appeared: %w", request.AfterVersion, ctx.Err())
 }

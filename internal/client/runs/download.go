@@ -70,14 +70,12 @@ func (c *Client) downloadRun(
 	if err != nil {
 		return RunInfo{}, err
 	}
-	if (options.Wait || (options.WaitTimeout > 0)) && (options.ManifestVersionID == 0) {
-		err := c.waitForRun(ctx, bucket, prefix, include, options)
-		if err != nil {
-			return RunInfo{}, err
-		}
+	manifestOptions, err := c.waitForRun(ctx, bucket, prefix, include, options)
+	if err != nil {
+		return RunInfo{}, err
 	}
 	manifestKey := joinKey(prefix, ManifestName)
-	run, err := c.readManifestSelection(ctx, bucket, manifestKey, options.ManifestVersionID, include, nil)
+	run, err := c.readManifestSelection(ctx, bucket, manifestKey, manifestOptions, include, nil)
 	if err != nil {
 		return RunInfo{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
@@ -23,12 +24,17 @@ type runWaiter struct {
 	missingFileReport sync.Once
 	// awaitedKey is the key of a file that was still missing when the wait ended.
 	awaitedKey atomic.Pointer[string]
+	// manifestOptions spare the read of a published manifest its lookup.
+	manifestOptions objectio.GetOptions
 }
 
-// waitForRun implements DownloadOptions.Wait and WaitTimeout.
+// waitForRun implements DownloadOptions.Wait and WaitTimeout. It returns the options for the read of the manifest.
 func (c *Client) waitForRun(
 	parent context.Context, bucket, prefix string, include globSet, options DownloadOptions,
-) error {
+) (objectio.GetOptions, error) {
+	if (!options.Wait && (options.WaitTimeout <= 0)) || (options.ManifestVersionID != 0) {
+		return objectio.GetOptions{VersionID: options.ManifestVersionID}, nil
+	}
 	ctx := parent
 	if options.WaitTimeout > 0 {
 		var cancel context.CancelFunc
@@ -44,27 +50,35 @@ func (c *Client) waitForRun(
 		err = w.waitForCurrentRun(ctx)
 	}
 	if (err == nil) || (ctx.Err() == nil) || (parent.Err() != nil) {
-		return err
+		return w.manifestOptions, err
 	}
-	// Not ErrNotFound: an unreachable shard also ends in a timeout.
+	return objectio.GetOptions{}, w.newTimeoutError(options.WaitTimeout)
+}
+
+// newTimeoutError does not match ErrNotFound, since an unreachable shard also ends in a timeout.
+func (w *runWaiter) newTimeoutError(timeout time.Duration) error {
 	awaitedKey := w.awaitedKey.Load()
 	if awaitedKey == nil {
-		return fmt.Errorf("no manifest was seen within %s: %w", options.WaitTimeout, context.DeadlineExceeded)
+		return fmt.Errorf("no manifest was seen within %s: %w", timeout, context.DeadlineExceeded)
 	}
 	return fmt.Errorf("the manifest is a copy, and %q was not seen with the listed content within %s: %w",
-		*awaitedKey, options.WaitTimeout, context.DeadlineExceeded)
+		*awaitedKey, timeout, context.DeadlineExceeded)
 }
 
 // waitForCurrentRun fails with ErrManifestReplaced if the manifest that it has found is replaced or deleted.
 func (w *runWaiter) waitForCurrentRun(ctx context.Context) error {
-	manifest, err := w.client.objects.Wait(ctx, w.bucket, joinKey(w.prefix, ManifestName), 0)
+	manifest, manifestOptions, err := w.client.objects.WaitForContent(ctx, w.bucket, joinKey(w.prefix, ManifestName))
 	if err != nil {
 		return err
 	}
 	isPublished, err := w.client.NewManifestCheck().isPublished(ctx, manifest)
-	if isPublished || (err != nil) {
-		// A file that a published run lacks has been deleted, so waiting cannot help.
+	if err != nil {
 		return err
+	}
+	if isPublished {
+		// A file that a published run lacks has been deleted, so waiting cannot help.
+		w.manifestOptions = manifestOptions
+		return nil
 	}
 	run, err := w.client.readManifest(ctx, w.bucket, w.prefix)
 	if errors.Is(err, objectio.ErrNotFound) {

@@ -176,9 +176,9 @@ func (x *segmentIndex) readSegments(reader *objectio.Reader, segments []manifest
 // readManifestSelection is readManifestVersion followed by selectEntries.
 // If each glob of include has a fixed prefix, it reads only the segments of those prefixes.
 func (c *Client) readManifestSelection(
-	ctx context.Context, bucket, key string, versionID objectio.VersionID, include, exclude globSet,
+	ctx context.Context, bucket, key string, options objectio.GetOptions, include, exclude globSet,
 ) (RunInfo, error) {
-	reader, err := c.objects.Get(ctx, bucket, key, objectio.GetOptions{VersionID: versionID})
+	reader, err := c.objects.Get(ctx, bucket, key, options)
 	if err != nil {
 		return RunInfo{}, err
 	}

@@ -59,7 +59,8 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	run, err := v.client.readManifestSelection(ctx, v.bucket, joinKey(v.prefix, ManifestName), 0, include, exclude)
+	manifestKey := joinKey(v.prefix, ManifestName)
+	run, err := v.client.readManifestSelection(ctx, v.bucket, manifestKey, objectio.GetOptions{}, include, exclude)
 	if err != nil {
 		return RunInfo{}, err
 	}

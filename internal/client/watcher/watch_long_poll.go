@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxWatchWait is how long a server holds a long poll without a reply, and so the age of an idle watcher's positions.
+	// maxWatchWait is the longest time between two replies to a long poll, and so the age of an idle watcher's positions.
 	maxWatchWait = 10 * time.Second
 	// watchSilenceTimeout detects a silent server whose successor's announcement is lost.
 	watchSilenceTimeout = maxWatchWait + (5 * time.Second)
