@@ -30,6 +30,10 @@ const (
 	// So beside busy peers it takes busyOutlierCheckCount consecutive checks.
 	busyPeerRetention     = 15 * time.Second
 	busyOutlierCheckCount = 60
+	// A server is also an outlier while its steal time is at least minOutlierStealPercent, and outlierStealFactor times
+	// that of its median peer. Unlike a queue, that does not move with the leaderships, so busy peers do not matter.
+	minOutlierStealPercent = 30
+	outlierStealFactor     = 2
 	// At most one in serversPerDegradedServer of a server and its peers becomes degraded: the others take its load.
 	serversPerDegradedServer = 3
 	// It stays degraded until it has been no outlier for its recovery period, which doubles with each recurrence
@@ -42,6 +46,8 @@ const (
 type degradationDetector struct {
 	// isRefusingReads is an input of checkLinks. It means that the audit log fails, which counts as being an outlier.
 	isRefusingReads bool
+	// stealPercent is an input of checkLinks.
+	stealPercent uint32
 	// delay is the persistent delay of the median link at the last check.
 	delay                   time.Duration
 	consecutiveOutlierCount int
@@ -56,6 +62,7 @@ type degradationDetector struct {
 // checkLinks must be called once per linkCheckInterval.
 func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *protocol.LinkHealth {
 	var persistentDelays, peakDelays, peerDelays []time.Duration
+	var peerStealPercents []uint32
 	degradedPeerCount := 0
 	for _, link := range links {
 		persistentDelays = append(persistentDelays, link.PersistentDelay)
@@ -63,6 +70,7 @@ func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *
 		peerDelay := time.Duration(link.PeerHealth.GetPeakDelayUs()) * time.Microsecond
 		if link.PeerHealth != nil {
 			peerDelays = append(peerDelays, peerDelay)
+			peerStealPercents = append(peerStealPercents, link.PeerHealth.StealPercent)
 		}
 		if link.PeerHealth.GetIsDegraded() {
 			degradedPeerCount++
@@ -74,35 +82,36 @@ func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *
 	d.delay = computeLowerMedian(persistentDelays)
 	hasReports := 2*len(peerDelays) > len(links)
 	isDelayed := hasReports && (d.delay > max(minOutlierDelay, outlierDelayFactor*peerDelays[len(peerDelays)/2]))
-	if isDelayed || d.isRefusingReads {
+	isStarved := hasReports &&
+		(d.stealPercent >= max(minOutlierStealPercent, outlierStealFactor*computeLowerMedian(peerStealPercents)))
+	hasLocalCause := isStarved || d.isRefusingReads
+	if isDelayed || hasLocalCause {
 		d.consecutiveOutlierCount++
 	} else {
 		d.consecutiveOutlierCount = 0
 	}
 	isWithinLimit := serversPerDegradedServer*(degradedPeerCount+1) <= len(links)+1
-	if (d.consecutiveOutlierCount >= d.getRequiredCheckCount(now)) && (d.isDegraded || isWithinLimit) {
+	requiredCheckCount := outlierCheckCount
+	if (now.Sub(d.busyPeerTime) < busyPeerRetention) && !d.isDegraded && !hasLocalCause {
+		requiredCheckCount = busyOutlierCheckCount
+	}
+	if (d.consecutiveOutlierCount >= requiredCheckCount) && (d.isDegraded || isWithinLimit) {
 		d.extendDegradation(now)
 	}
 	d.isDegraded = now.Before(d.recoveryTime)
 	peakDelay := computeLowerMedian(peakDelays)
-	return &protocol.LinkHealth{PeakDelayUs: uint64(peakDelay.Microseconds()), IsDegraded: d.isDegraded}
-}
-
-// getRequiredCheckCount returns the consecutiveOutlierCount that starts or extends a degradation.
-func (d *degradationDetector) getRequiredCheckCount(now time.Time) int {
-	if d.isDegraded || d.isRefusingReads || (now.Sub(d.busyPeerTime) >= busyPeerRetention) {
-		return outlierCheckCount
+	return &protocol.LinkHealth{
+		PeakDelayUs: uint64(peakDelay.Microseconds()), IsDegraded: d.isDegraded, StealPercent: d.stealPercent,
 	}
-	return busyOutlierCheckCount
 }
 
-// computeLowerMedian sorts delays, and returns 0 if there is none.
-func computeLowerMedian(delays []time.Duration) time.Duration {
-	if len(delays) == 0 {
+// computeLowerMedian sorts values, and returns 0 if there is none.
+func computeLowerMedian[T time.Duration | uint32](values []T) T {
+	if len(values) == 0 {
 		return 0
 	}
-	slices.Sort(delays)
-	return delays[(len(delays)-1)/2]
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }
 
 func (d *degradationDetector) extendDegradation(now time.Time) {
@@ -122,6 +131,7 @@ type linkMonitor struct {
 	// pool carries the Raft messages.
 	pool   *rpc.Pool
 	logger *slog.Logger
+	steal  stealMeter
 
 	isSelfDegraded atomic.Bool
 	// nodeIDs is nil, or lists the degraded ones among this server and its peers.
@@ -139,6 +149,7 @@ func (m *linkMonitor) runLinkChecks(ctx context.Context, ownNodeID protocol.Node
 	for async.Sleep(ctx, linkCheckInterval) == nil {
 		links := m.pool.ListLinks()
 		detector.isRefusingReads = isRefusingReads()
+		detector.stealPercent = m.steal.measureStealPercent(time.Now())
 		health := detector.checkLinks(links, time.Now())
 		m.pool.SetLinkHealth(health)
 		nodeIDs := m.listDegradedPeers(links)
@@ -148,8 +159,8 @@ func (m *linkMonitor) runLinkChecks(ctx context.Context, ownNodeID protocol.Node
 		m.nodeIDs.Store(&nodeIDs)
 		wasDegraded := m.isSelfDegraded.Swap(health.IsDegraded)
 		if health.IsDegraded && !wasDegraded {
-			m.logger.Warn("delayed links or a failing audit log make this server hand over its leaderships",
-				"is_audit_log_failing", detector.isRefusingReads,
+			m.logger.Warn("delayed links, steal time or a failing audit log make this server hand over its leaderships",
+				"is_audit_log_failing", detector.isRefusingReads, "steal_percent", detector.stealPercent,
 				"delay", detector.delay, "recovery_period", detector.recoveryPeriod)
 		} else if wasDegraded && !health.IsDegraded {
 			m.logger.Info("this server is no longer degraded")

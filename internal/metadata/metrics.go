@@ -56,7 +56,7 @@ func (s *Server) registerMetrics() {
 		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: prefix + "degraded", Help: "1 while this server avoids leading because most of its links are delayed.",
+		Name: prefix + "degraded", Help: "1 while this server avoids leading, as for delayed links or steal time.",
 	}, func() float64 {
 		if s.links.isSelfDegraded.Load() {
 			return 1

@@ -56,6 +56,8 @@ type Options struct {
 	// RefusesTunnels and DelayScan are for tests; see node.Environment.
 	RefusesTunnels bool
 	DelayScan      func(yield func() error) error
+	// ReadProcessorTimes may be nil.
+	ReadProcessorTimes func() ProcessorTimes
 	// AuditLogDirectory defaults to one inside Directory. AuditLogBytes is auditlog.Options.MaxStreamBytes.
 	AuditLogDirectory string
 	AuditLogBytes     int64
@@ -132,6 +134,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		lease:     &generationLease{clock: options.Clock},
 	}
 	s.links = &linkMonitor{router: options.Router, pool: s.transport.pool, logger: options.Logger}
+	s.links.steal.readTimes = options.ReadProcessorTimes
 	s.lookupQueue.wakeUp.L = &s.lookupQueue.mutex
 	s.fullDiskLog.Interval = time.Minute
 	s.options.FS = filesystem.RetryWhileFull(options.FS, s.waitForSpace)

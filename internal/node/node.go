@@ -21,6 +21,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/storage"
@@ -42,6 +43,8 @@ type Environment struct {
 	Logger    *slog.Logger
 	// DescriptorLimit is the number of file descriptors that the node may open; 0 means no limit.
 	DescriptorLimit int
+	// ReadProcessorTimes is nil if the machine's steal time is unknown.
+	ReadProcessorTimes func() metadata.ProcessorTimes
 	// Revision, unless 0, replaces protocol.LatestRevision as the one that the node announces. Tests set it to keep a
 	// cluster in the state of a rolling upgrade.
 	Revision uint32
@@ -60,7 +63,7 @@ type Environment struct {
 func NewEnvironment(logger *slog.Logger) Environment {
 	return Environment{
 		FS: filesystem.NewOS(), Network: rpc.TCP{}, WallClock: time.Now, Logger: logger,
-		DescriptorLimit: rpc.GetDescriptorLimit(),
+		DescriptorLimit: rpc.GetDescriptorLimit(), ReadProcessorTimes: metadata.ReadProcessorTimes,
 	}
 }
 

@@ -74,9 +74,10 @@ func (n *Node) startMetadata() error {
 		AdminKey: &protocol.AccessKey{
 			Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true,
 		},
-		RefusesTunnels:    n.environment.RefusesTunnels,
-		DelayScan:         n.environment.DelayScan,
-		AuditLogDirectory: n.config.AuditLogDirectory, AuditLogBytes: int64(n.config.AuditLogSize),
+		RefusesTunnels:     n.environment.RefusesTunnels,
+		DelayScan:          n.environment.DelayScan,
+		ReadProcessorTimes: n.environment.ReadProcessorTimes,
+		AuditLogDirectory:  n.config.AuditLogDirectory, AuditLogBytes: int64(n.config.AuditLogSize),
 		CacheBytes: int64(n.config.CacheSize), Router: n.router, Server: n.server, Agent: n.agent,
 		Clock: n.clock, Logger: n.environment.Logger, Registerer: n.registry,
 		MaxCachedFileCount: n.getDescriptorShares().cachedFileCount,
