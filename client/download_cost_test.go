@@ -25,7 +25,9 @@ func (f *fixture) delayReader() {
 	}
 }
 
-func findMaxCount(counts map[time.Time]int) int { return slices.Max(slices.Collect(maps.Values(counts))) }
+func findMaxCount(counts map[time.Time]int) int {
+	return slices.Max(slices.Collect(maps.Values(counts)))
+}
 
 // The run needs two windows of lookups. Each of its packs has one data fragment.
 func TestDownloadReadsEachPackOnce(t *testing.T) {
