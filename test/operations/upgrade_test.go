@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,7 +125,34 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uin
 	t.Log(load.callCount.Load(), "checked calls")
 	if hasPlaintextLayout {
 		d.raiseObjectLayout(releasedExecutable)
+	} else {
+		d.enableSiblingGroups(releasedExecutable)
 	}
+}
+
+// enableSiblingGroups sets object layout 3. The released command is then refused in a new bucket, and only there.
+func (d *deployment) enableSiblingGroups(releasedExecutable string) {
+	d.runSuccessfully("settings", "--object-layout", "3")
+	// Its bucket has existed before, and keeps its layout.
+	d.runCommandCycle(releasedExecutable, testcluster.Executable)
+
+	sourceDirectory := d.t.TempDir()
+	sourcePath := filepath.Join(sourceDirectory, "s_1.bcl")
+	require.NoError(d.t, os.WriteFile(sourcePath, newRandomContent(100_000), 0o600))
+	d.runSuccessfully("bucket", "create", "grouped")
+	d.runSuccessfully("publish", sourceDirectory, "grouped/site/run")
+	const run, object = "grouped/site/run", "grouped/site/run/s_1.bcl"
+	writeID := strings.TrimSpace(d.run("write-id").Stdout)
+	for _, arguments := range [][]string{
+		{"get", object, "-"}, {"put", sourcePath, object}, {"rm", object}, {"resolve", object, writeID},
+		{"ls", run, "--versions"}, {"watch", run}, {"verify", run}, {"uploads", "list", "grouped"},
+	} {
+		output := d.runWithExecutable(releasedExecutable, arguments...)
+		require.Equal(d.t, 1, output.ExitCode, arguments)
+		require.Empty(d.t, output.Stdout, arguments)
+		require.Contains(d.t, output.Stderr, "upgrade the client to v0.6.0", arguments)
+	}
+	d.runSuccessfully("verify", run)
 }
 
 // raiseObjectLayout is the last step of an upgrade. It checks what the released command can and cannot do afterwards.
