@@ -27,6 +27,7 @@ const (
 // fileSystem translates the kernel's requests for a namespace. The mount is read-only, so the kernel refuses writes.
 type fileSystem struct {
 	fuse.RawFileSystem
+	server *fuse.Server
 	names  *namespace.Namespace
 	logger *slog.Logger
 	owner  fuse.Owner
@@ -153,10 +154,26 @@ func (s *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 			return s.convertError("open", entry.ID.Path, err)
 		}
 	}
+	s.nodes.getNode(in.NodeId).firstOpen.Do(func() { s.storeFetchedContent(in.NodeId, file) })
 	out.Fh = s.files.addHandle(file)
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 	return fuse.OK
 }
+
+// storeFetchedContent puts a file that is already in memory into the page cache, which spares its reader a request.
+// It must precede the reply to each open of the node. Otherwise a read could hold the lock of a page, for which this
+// thread would wait even after SIGKILL.
+func (s *fileSystem) storeFetchedContent(nodeID uint64, file *namespace.File) {
+	if s.cache != nil {
+		// Read fills the cache on disk.
+		return
+	}
+	// After a failure, the kernel reads the missing pages.
+	_ = s.server.InodeNotifyStoreCache(nodeID, 0, file.ReadFetchedContent())
+}
+
+// Init precedes all requests.
+func (s *fileSystem) Init(server *fuse.Server) { s.server = server }
 
 // Read never returns fewer bytes than the file has, which the kernel would take for its end.
 func (s *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {

@@ -23,6 +23,7 @@ type node struct {
 	entry  namespace.Entry
 	// lookupCount is the number of replies with this node that the kernel has not forgotten.
 	lookupCount uint64
+	firstOpen   sync.Once
 }
 
 func newNodeTable(root namespace.Entry) *nodeTable {
@@ -32,12 +33,14 @@ func newNodeTable(root namespace.Entry) *nodeTable {
 	}
 }
 
-// getEntry requires a node ID that the kernel has not forgotten.
-func (t *nodeTable) getEntry(nodeID uint64) *namespace.Entry {
+// getNode requires a node ID that the kernel has not forgotten.
+func (t *nodeTable) getNode(nodeID uint64) *node {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return &t.nodes[nodeID].entry
+	return t.nodes[nodeID]
 }
+
+func (t *nodeTable) getEntry(nodeID uint64) *namespace.Entry { return &t.getNode(nodeID).entry }
 
 // addLookup returns the node ID for one reply.
 func (t *nodeTable) addLookup(entry *namespace.Entry) uint64 {

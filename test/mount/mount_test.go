@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,7 @@ func TestMount(t *testing.T) {
 		"nested-run":    testJobStaysInItsNestedRun,
 		"versions":      testOpenFileKeepsItsVersion,
 		"shared-cache":  testJobsFetchAFileOnce,
+		"read-ahead":    testFetchedFileNeedsNoRead,
 		"termination":   testTermination,
 		"successor":     testTerminationLeavesTheSuccessor,
 		"bad-arguments": testBadArguments,
@@ -190,6 +192,31 @@ func testJobsFetchAFileOnce(f *fixture) {
 	// A hedge reads k fragments in place of one.
 	require.Less(f, receivedBytes, 5*len(reference))
 	requireFileContent(f, process.joinPath("reference"), reference)
+}
+
+func testFetchedFileNeedsNoRead(f *fixture) {
+	source := f.TempDir()
+	content := testutil.GenerateBytes(os.Getpagesize() + 1)
+	for index := range 5 {
+		writeFile(f, filepath.Join(source, fmt.Sprint(index)), content)
+	}
+	f.publishRun(source, "42")
+	process := f.startMount("/42", f.TempDir())
+	for index := range 4 {
+		requireFileContent(f, process.joinPath(fmt.Sprint(index)), content)
+	}
+	file, err := os.Open(process.joinPath("4"))
+	require.NoError(f, err)
+	defer file.Close()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len(content), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(f, err)
+	defer func() { assert.NoError(f, unix.Munmap(mapping)) }()
+	var residency [2]byte
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
+		uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency)))
+	require.Zero(f, errno)
+	require.Equal(f, [2]byte{1, 1}, residency)
+	require.Equal(f, content, mapping)
 }
 
 func testTermination(f *fixture) {

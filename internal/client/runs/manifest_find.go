@@ -13,9 +13,9 @@ func (r *StoredRun) GetFindLimit() int {
 }
 
 // FindEntry reads one segment of each list at most, and returns a manifest with only the entry at localPath.
-// fileIndex is that of a file in the whole manifest. An entry that it does not find may still exist: it may be
+// listIndex is that of a file or a directory in its whole list. An entry that it does not find may exist: it may be
 // escaped, or an unlisted parent, or the manifest may have no index.
-func (r *StoredRun) FindEntry(ctx context.Context, localPath string) (_ Manifest, fileIndex int, _ error) {
+func (r *StoredRun) FindEntry(ctx context.Context, localPath string) (_ Manifest, listIndex int, _ error) {
 	options := objectio.GetOptions{IfVersion: r.manifest.Version}
 	reader, err := r.client.objects.Get(ctx, r.manifest.Bucket, r.manifest.Key, options)
 	if err != nil {
@@ -36,13 +36,14 @@ func (r *StoredRun) FindEntry(ctx context.Context, localPath string) (_ Manifest
 			return Manifest{}, 0, err
 		}
 		index, isFound := entries.indexList(segment.Type).findIndex(localPath)
+		listIndex = segment.FirstIndex + index
 		// Each copy frees the other entries.
 		switch {
 		case !isFound:
 		case segment.Type == typeFile:
-			return Manifest{Files: []ManifestFile{entries.Files[index]}}, segment.FirstIndex + index, nil
+			return Manifest{Files: []ManifestFile{entries.Files[index]}}, listIndex, nil
 		case segment.Type == typeDirectory:
-			return Manifest{Directories: []ManifestDirectory{entries.Directories[index]}}, 0, nil
+			return Manifest{Directories: []ManifestDirectory{entries.Directories[index]}}, listIndex, nil
 		default:
 			return Manifest{Links: []ManifestLink{entries.Links[index]}}, 0, nil
 		}

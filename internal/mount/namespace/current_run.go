@@ -87,11 +87,14 @@ func (n *Namespace) refreshManifest(prefix string, maxAge, kernelTimeout time.Du
 	if !isValidKey(prefix + runs.ManifestName) {
 		return
 	}
+	// A lookup is cheap, so its refreshes outlast a reader's wait for data.
+	const roundTripCount = 3
 	isEqual := func(a, b runState) bool {
 		return (a.isDenied == b.isDenied) && (a.class == b.class) && reflect.DeepEqual(a.manifest, b.manifest)
 	}
 	n.currentManifests.refreshAhead(prefix, refreshPlan[runState]{
-		maxAge: maxAge, kernelTimeout: kernelTimeout, load: n.newManifestLoader(prefix), isEqual: isEqual,
+		maxAge: maxAge, kernelTimeout: kernelTimeout, countPerUse: maxRefreshCount, roundTripCount: roundTripCount,
+		load: n.newManifestLoader(prefix), isEqual: isEqual,
 	})
 }
 

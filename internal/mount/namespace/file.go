@@ -128,7 +128,7 @@ func (n *Namespace) addIdleReader(entry Entry, reader *objectio.Reader) {
 	} else {
 		_ = reader.Close()
 	}
-	file.Close()
+	file.endUse()
 }
 
 // GetInfo describes the version that f reads.
@@ -136,10 +136,7 @@ func (f *File) GetInfo() objectio.ObjectInfo { return f.info }
 
 // ReadAt fills destination with verified bytes, or fails. The range must be within the file.
 func (f *File) ReadAt(destination []byte, offset int64) error {
-	isFirstRead := f.readBytes.Add(int64(len(destination))) == int64(len(destination))
-	if isFirstRead && (f.entry.run != nil) {
-		f.names.advanceWalk(f)
-	}
+	f.recordRead(int64(len(destination)))
 	if f.content != nil {
 		copy(destination, f.content[offset:][:len(destination)])
 		return nil
@@ -153,8 +150,30 @@ func (f *File) ReadAt(destination []byte, offset int64) error {
 	return fmt.Errorf("read %d bytes at offset %d: %w", len(destination), offset, err)
 }
 
-// Close ends one use. It does not block.
+// ReadFetchedContent returns all verified bytes if a walk has fetched them, and otherwise nil.
+// The caller must not modify them.
+func (f *File) ReadFetchedContent() []byte {
+	if len(f.content) > 0 {
+		f.recordRead(int64(len(f.content)))
+	}
+	return f.content
+}
+
+// recordRead accepts 0 for a close.
+func (f *File) recordRead(byteCount int64) {
+	isFirstRead := f.readBytes.Add(byteCount) == byteCount
+	if isFirstRead && (f.entry.run != nil) {
+		f.names.advanceWalk(f)
+	}
+}
+
+// Close ends the use of one Open. It does not block.
 func (f *File) Close() {
+	f.recordRead(0)
+	f.endUse()
+}
+
+func (f *File) endUse() {
 	table := &f.names.files
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

@@ -56,18 +56,23 @@ func (t *tree) findEntry(parent Entry, name string) (_ Entry, isFound bool) {
 // findIndexedEntry spares a job that reads a few files of a large run the whole manifest. Only the tree shows that
 // a name is absent, and its load reports any error.
 func (n *Namespace) findIndexedEntry(parent Entry, name string) (_ Entry, isFound bool) {
-	if (n.trees.findLoadedTree(getRunID(parent.run)) != nil) || !n.finds.admitFind(parent.run) {
+	localPath := parent.ID.Path[len(getRunPrefix(parent.run)):] + name
+	// A file with the manifest's name is escaped, so the index cannot find it.
+	needsTree := (localPath == runs.ManifestName) || (n.trees.findLoadedTree(getRunID(parent.run)) != nil)
+	if needsTree || !n.finds.admitFind(parent.run) {
 		return Entry{}, false
 	}
-	localPath := parent.ID.Path[len(getRunPrefix(parent.run)):] + name
-	found, fileIndex, err := parent.run.FindEntry(n.ctx, localPath)
+	found, index, err := parent.run.FindEntry(n.ctx, localPath)
 	if err != nil {
 		return Entry{}, false
 	}
 	entry, isFound := newTree(parent.run, found).findEntry(parent, name)
 	if len(found.Files) > 0 {
-		entry.fileIndex = fileIndex
+		entry.fileIndex = index
 		entry.file = &found.Files[0]
+	}
+	if len(found.Directories) > 0 {
+		entry.directoryNumber = index + 1
 	}
 	return entry, isFound
 }

@@ -36,13 +36,18 @@ func (n *Namespace) prepareNextLookups(parent Entry, run *runs.StoredRun) {
 	}
 }
 
-// prefetchDirectory lets the lookup of a known directory take one round trip, together with those of its ancestors.
-func (n *Namespace) prefetchDirectory(prefix string, required freshness) {
-	evidenceKey := n.evidenceKeys.getHint(prefix)
-	if !runfence.IsManifestKey(evidenceKey) {
-		return
+// prefetchDirectory sends the lookups of the manifests that decide a name in parent together.
+func (n *Namespace) prefetchDirectory(parent Entry, name string, required freshness) {
+	prefix := parent.ID.Path + name + "/"
+	deepestKey := n.evidenceKeys.getHint(prefix)
+	if !runfence.IsManifestKey(deepestKey) {
+		if n.views.hasPin(parent) {
+			// The name probably belongs to that run.
+			return
+		}
+		deepestKey = prefix
 	}
-	for directory := range runfence.ListDirectories(evidenceKey) {
+	for directory := range runfence.ListDirectories(deepestKey) {
 		n.prefetchManifest(directory, required)
 	}
 }
@@ -61,7 +66,7 @@ func (n *Namespace) lookUpEntry(parent Entry, name string) (Entry, error) {
 	sinceStart := requirePresentState()
 	required := allowAge(maxNameAge, GetKernelTimeout(parent))
 	if parent.run == nil {
-		n.prefetchDirectory(parent.ID.Path+name+"/", required)
+		n.prefetchDirectory(parent, name, required)
 	}
 	entry, err := n.lookUpCurrentEntry(parent, name, required, required)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrStale) {

@@ -49,6 +49,9 @@ const (
 	linkMode                         = fs.ModeSymlink | 0o777
 )
 
+// directoryInodeStride keeps the inode numbers of directories distinct as doubles, in which some programs detect loops.
+const directoryInodeStride = 4096
+
 // ErrStale means that an Entry's object or run has been replaced or removed. A new lookup shows the present state.
 var ErrStale = errors.New("the object or its run has been replaced or removed")
 
@@ -107,6 +110,8 @@ type Entry struct {
 	run *runs.StoredRun
 	// fileIndex is the index of a run's file in its manifest.
 	fileIndex int
+	// directoryNumber is 1 more than the index of a directory in its manifest, or 0 if that does not list it.
+	directoryNumber int
 	// file is a copy of that entry, unless it is in the tree.
 	file *runs.ManifestFile
 }
@@ -117,15 +122,19 @@ func (e Entry) GetName() string {
 	return path[strings.LastIndexByte(path, '/')+1:]
 }
 
-// ComputeInodeNumber returns a positive number below 2^63 + 2^31 that is the same on every host. The files of a run
-// are numbered in the order of its manifest, so programs that sort by this number, such as cp, get its read-ahead.
+// ComputeInodeNumber returns a positive number below 2^63 + 2^43 that is the same on every host. The files of a run
+// are numbered in the order of its manifest, and so are its listed directories. So programs that sort by this number,
+// such as cp, get its read-ahead.
 func (e Entry) ComputeInodeNumber() uint64 {
-	path := e.ID.Path
-	if e.Mode.IsRegular() && (e.run != nil) {
-		// The manifest's own number has no slash.
-		path = e.ID.ManifestKey + "/"
+	// The manifest's own number has no slash.
+	path, offset := e.ID.Path, uint64(0)
+	switch {
+	case e.Mode.IsRegular() && (e.run != nil):
+		path, offset = e.ID.ManifestKey+"/", uint64(e.fileIndex)
+	case e.directoryNumber > 0:
+		path, offset = e.ID.ManifestKey+"//", uint64(e.directoryNumber)*directoryInodeStride
 	}
-	return xxh3.HashStringSeed(path, e.ID.Version)>>1 + uint64(e.fileIndex) + 1
+	return xxh3.HashStringSeed(path, e.ID.Version)>>1 + offset + 1
 }
 
 // BelongsToRun reports whether e is a run's own directory, or is inside it.

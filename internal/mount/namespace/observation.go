@@ -159,11 +159,13 @@ func (c *observationCache[Value]) startRequest(
 
 // scheduleRemoval requires the mutex. It replaces the previous schedule of the key.
 func (c *observationCache[Value]) scheduleRemoval(key string, k *observedKey[Value]) {
+	// The second try of a lookup uses what the first has observed, a few requests earlier.
+	retention := maxSegmentAge + 4*c.latestDuration
 	if k.removalTimer != nil {
-		k.removalTimer.Reset(maxSegmentAge)
+		k.removalTimer.Reset(retention)
 		return
 	}
-	k.removalTimer = time.AfterFunc(maxSegmentAge, func() {
+	k.removalTimer = time.AfterFunc(retention, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if (c.keys[key] == k) && (k.requestCount == 0) && (k.refreshCount == 0) {

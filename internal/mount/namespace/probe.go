@@ -29,15 +29,18 @@ func (n *Namespace) observeVisibility(prefix string, required freshness) (bool, 
 			return true, nil
 		}
 	}
-	return n.visibleDirectories.observe(prefix, required, func() (bool, error) { return n.checkVisibility(prefix) })
+	return n.visibleDirectories.observe(prefix, required, func() (bool, error) {
+		return n.checkVisibility(prefix, required)
+	})
 }
 
 // checkVisibility is observeVisibility for the present state, and without the hint of a manifest.
-func (n *Namespace) checkVisibility(prefix string) (bool, error) {
+// requiredOfGrants applies to the observations that show which manifests the access key may read.
+func (n *Namespace) checkVisibility(prefix string, requiredOfGrants freshness) (bool, error) {
 	evidenceKey := n.evidenceKeys.getHint(prefix)
 	isVisible, err := n.checkPlainEvidence(evidenceKey)
 	if (err == nil) && !isVisible {
-		evidenceKey, err = n.probeDirectory(prefix)
+		evidenceKey, err = n.probeDirectory(prefix, requiredOfGrants)
 	}
 	if (err != nil) || (evidenceKey == "") {
 		return false, err
@@ -65,7 +68,7 @@ func (n *Namespace) checkPlainEvidence(key string) (bool, error) {
 }
 
 // probeDirectory returns a key that makes prefix visible, or "". It lists all keys of an unfinished publish.
-func (n *Namespace) probeDirectory(prefix string) (evidenceKey string, _ error) {
+func (n *Namespace) probeDirectory(prefix string, requiredOfGrants freshness) (evidenceKey string, _ error) {
 	for startAfter := ""; ; {
 		page, err := n.listProbePage(prefix, startAfter)
 		if isAbsent(err) {
@@ -87,7 +90,7 @@ func (n *Namespace) probeDirectory(prefix string) (evidenceKey string, _ error) 
 		if manifestKey != "" {
 			return manifestKey, nil
 		}
-		undecidedKey, err := n.findUndecidedKey(prefix, page.Entries)
+		undecidedKey, err := n.findUndecidedKey(prefix, page.Entries, requiredOfGrants)
 		if (undecidedKey != "") || (err != nil) || !page.IsTruncated {
 			return undecidedKey, err
 		}
@@ -124,8 +127,7 @@ func (n *Namespace) findListedRun(prefix string, entries []objectio.ListEntry) (
 }
 
 // findUndecidedKey returns one of the immutable entries below prefix that confirmHidden refuses, or "".
-func (n *Namespace) findUndecidedKey(prefix string, entries []objectio.ListEntry) (string, error) {
-	required := allowAge(maxNameAge, MaxKernelTimeout)
+func (n *Namespace) findUndecidedKey(prefix string, entries []objectio.ListEntry, required freshness) (string, error) {
 	own, err := n.findManifest(prefix, required)
 	if err != nil {
 		return "", err

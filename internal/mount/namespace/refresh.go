@@ -5,18 +5,20 @@ import "time"
 const (
 	// Requests below minRefreshedDuration delay a reader too little to be sent ahead.
 	minRefreshedDuration = 10 * time.Millisecond
-	// Each use of a key permits refreshesPerUse refreshes, of which up to maxRefreshCount accumulate or are in flight.
-	// So a reader that waits or has ended causes no further load.
-	refreshesPerUse = 2
-	maxRefreshCount = 8
+	maxRefreshCount      = 32
+	// maxConcurrentRequestCount ends the refreshes of a key whose requests take about a second or more.
+	maxConcurrentRequestCount = 8
 )
 
 // refreshPlan describes the calls of observe that a reader is about to make.
 type refreshPlan[Value any] struct {
 	// maxAge and kernelTimeout are the arguments of allowAge.
 	maxAge, kernelTimeout time.Duration
-	load                  func() (Value, error)
-	isEqual               func(a, b Value) bool
+	// One use permits countPerUse refreshes. They accumulate for up to roundTripCount request durations,
+	// so a reader that has ended causes little further load.
+	countPerUse, roundTripCount int
+	load                        func() (Value, error)
+	isEqual                     func(a, b Value) bool
 }
 
 // computeInterval returns the time between the starts of requests that each arrive before their predecessor expires.
@@ -38,8 +40,8 @@ func (c *observationCache[Value]) refreshAhead(key string, plan refreshPlan[Valu
 		return
 	}
 	isScheduled := k.refreshCount > 0
-	usefulCount := int(c.latestDuration/plan.computeInterval(c.latestDuration)) + 1
-	k.refreshCount = min(k.refreshCount+refreshesPerUse, usefulCount, maxRefreshCount)
+	usefulCount := int(time.Duration(plan.roundTripCount)*c.latestDuration/plan.computeInterval(c.latestDuration)) + 1
+	k.refreshCount = min(k.refreshCount+plan.countPerUse, usefulCount, maxRefreshCount)
 	k.isEqual = plan.isEqual
 	if !isScheduled {
 		c.continueRefreshes(key, k, plan)
@@ -50,7 +52,7 @@ func (c *observationCache[Value]) refreshAhead(key string, plan refreshPlan[Valu
 func (c *observationCache[Value]) continueRefreshes(key string, k *observedKey[Value], plan refreshPlan[Value]) {
 	interval := plan.computeInterval(c.latestDuration)
 	switch {
-	case k.requestCount >= maxRefreshCount:
+	case k.requestCount >= maxConcurrentRequestCount:
 		k.refreshCount = 0
 	case time.Since(k.lastStartTime) >= interval:
 		k.refreshCount--

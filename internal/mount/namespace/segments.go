@@ -22,6 +22,8 @@ const (
 	maxSegmentAge = 300 * time.Millisecond
 	// A directory of more than maxExclusiveSegmentCount segments is listed by itself.
 	maxExclusiveSegmentCount = 2
+	// refreshesPerListing keeps the listings that are sent ahead in proportion to those of the reader.
+	refreshesPerListing = 2
 )
 
 // segment describes the keys that the manifest does not list, relative to the run's prefix.
@@ -75,23 +77,20 @@ func (n *Namespace) newSegmentLoader(t *tree, index int) func() (segment, error)
 // loadExclusiveLayer returns the layer of the directory's own run if that alone contributes to prefix, or else nil.
 // The kernel may cache the conclusion for kernelTimeout.
 func (n *Namespace) loadExclusiveLayer(directory Entry, prefix string, kernelTimeout time.Duration) ([]layer, error) {
-	if directory.run == nil {
+	if (directory.run == nil) || !isValidKey(prefix) {
 		return nil, nil
 	}
 	t, err := n.loadTree(directory.run)
 	if err != nil {
 		return nil, err
 	}
-	scope, isBounded := t.findScope(prefix)
-	if !isBounded {
-		return nil, nil
-	}
+	scope := t.findScope(prefix)
 	isOwned, err := n.isOwnedByRun(scope, allowAge(maxSegmentAge, kernelTimeout))
+	if (err == nil) && (prefix == directory.ID.Path) {
+		n.prepareNextListings(scope)
+	}
 	if !isOwned {
 		return nil, err
-	}
-	if prefix == directory.ID.Path {
-		n.prepareNextListings(scope)
 	}
 	return []layer{t.getLayer(directory.ID.Path)}, nil
 }
@@ -108,7 +107,7 @@ type prefixScope struct {
 }
 
 // findScope requires that prefix begins with that of the run.
-func (t *tree) findScope(prefix string) (_ prefixScope, isBounded bool) {
+func (t *tree) findScope(prefix string) prefixScope {
 	runPrefix := getRunPrefix(t.run)
 	scope := prefixScope{tree: t, path: prefix[len(runPrefix):]}
 	// No key contains this byte.
@@ -123,11 +122,16 @@ func (t *tree) findScope(prefix string) (_ prefixScope, isBounded bool) {
 			scope.ancestorPrefixes = append(scope.ancestorPrefixes, runPrefix+ancestor)
 		}
 	}
-	return scope, (scope.lastIndex-scope.firstIndex < maxExclusiveSegmentCount) && isValidKey(prefix)
+	return scope
 }
+
+func (s prefixScope) isOversized() bool { return s.lastIndex-s.firstIndex >= maxExclusiveSegmentCount }
 
 // isOwnedByRun reports whether only the run of the scope contributes to its prefix. It sends all requests at once.
 func (n *Namespace) isOwnedByRun(scope prefixScope, required freshness) (bool, error) {
+	if scope.isOversized() {
+		return false, nil
+	}
 	t := scope.tree
 	for _, prefix := range scope.ancestorPrefixes {
 		n.prefetchManifest(prefix, required)
@@ -164,9 +168,13 @@ func (n *Namespace) prepareNextListings(scope prefixScope) {
 		return (a.isTruncated == b.isTruncated) && slices.Equal(a.otherPaths, b.otherPaths)
 	}
 	lastIndex := min(scope.endFileIndex+segmentFileCount/2, len(t.manifest.Files)) / segmentFileCount
+	if scope.isOversized() {
+		lastIndex = scope.firstIndex
+	}
 	for index := scope.firstIndex; index <= lastIndex; index++ {
 		n.segments.refreshAhead(t.getSegmentKey(index), refreshPlan[segment]{
-			maxAge: maxSegmentAge, load: n.newSegmentLoader(t, index), isEqual: isEqual,
+			maxAge: maxSegmentAge, countPerUse: refreshesPerListing, roundTripCount: 1,
+			load: n.newSegmentLoader(t, index), isEqual: isEqual,
 		})
 	}
 }

@@ -21,6 +21,8 @@ type tree struct {
 
 type treeDirectory struct {
 	attributes runs.EntryAttributes
+	// number is Entry.directoryNumber.
+	number int
 	// children is sorted by name, so a depth-first walk visits the files in the order of the manifest.
 	children []treeChild
 	// escapedNames holds the elements of the run's keys that differ from those of its paths.
@@ -37,8 +39,9 @@ type treeChild struct {
 
 func newTree(run *runs.StoredRun, manifest runs.Manifest) *tree {
 	t := &tree{run: run, manifest: manifest, directories: map[string]*treeDirectory{"": {}}}
-	for _, directory := range manifest.Directories {
-		t.addDirectory(directory.GetLocalPath() + "/").attributes = directory.EntryAttributes
+	for index, directory := range manifest.Directories {
+		added := t.addDirectory(directory.GetLocalPath() + "/")
+		added.attributes, added.number = directory.EntryAttributes, index+1
 	}
 	for index, file := range manifest.Files {
 		localPath := file.GetLocalPath()
@@ -154,7 +157,9 @@ func (l layer) newEntry(child treeChild) Entry {
 		entry.Size = int64(len(entry.LinkTarget))
 	case strings.HasSuffix(child.name, "/"):
 		entry.Mode = defaultDirectoryMode
-		entry.applyAttributes(t.directories[l.localPath+child.name].attributes)
+		directory := t.directories[l.localPath+child.name]
+		entry.directoryNumber = directory.number
+		entry.applyAttributes(directory.attributes)
 		// As after a download, the owner can always list a directory.
 		entry.Mode |= 0o500
 	default:

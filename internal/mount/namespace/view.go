@@ -99,6 +99,18 @@ func (t *viewTable) pinLayers(directory Entry, layers []layer) error {
 	return nil
 }
 
+// hasPin reports whether directory has shown a run whose prefix is at or above it.
+func (t *viewTable) hasPin(directory Entry) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for prefix := range runfence.ListDirectories(directory.ID.Path) {
+		if directory.view.findOwner(prefix).pins[prefix] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // findLatestView returns the view of prefix within parent, and its pin of prefix or nil. It first replaces
 // the view whose pin is stalePin, which may be nil.
 func (t *viewTable) findLatestView(parent *view, prefix string, stalePin *runPin) (*view, *runPin) {

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,11 +28,13 @@ const (
 	// a large file. The Reader's own read-ahead continues from there.
 	minFileAheadBytes = 8 << 10
 	maxFileAheadBytes = 8 << 20
-	walkIdleTimeout   = 10 * time.Second
+	// maxOpenedAheadCount bounds the files ahead of a walk over cached files, each of which has its own lookup.
+	maxOpenedAheadCount = 256
+	walkIdleTimeout     = 10 * time.Second
 )
 
 // walkTable detects programs that read the files of a run in about the order of its manifest, as tar does, and fetches
-// the next ones. Only a read that misses every cache advances a walk, so cached files are not fetched again.
+// the next ones. While the caches serve all its reads, a walk only opens them, so cached files are not fetched again.
 type walkTable struct {
 	mutex sync.Mutex
 	// walks is ordered from the least to the most recently advanced.
@@ -52,7 +55,9 @@ type walk struct {
 	// consumedBytes were read since fetchStartedAt, which is zero before the first fetch.
 	consumedBytes  int64
 	fetchStartedAt time.Time
-	idleTimer      *time.Timer
+	// isCached means that the file before latest was closed without a read.
+	isCached  bool
+	idleTimer *time.Timer
 }
 
 // fileQueue holds one use of each of its files, which are in the order of their manifest.
@@ -103,9 +108,15 @@ func (w *walk) continuesWith(file *File) bool {
 	return isAhead || isSkipped || w.isNearLatest(file)
 }
 
-// consumeFile records the first read of file.
+// consumeFile makes file the latest one.
 func (w *walk) consumeFile(file *File) {
 	readBytes := w.latest.readBytes.Load()
+	if w.latest.entry.Size > 0 {
+		w.isCached = readBytes == 0
+	}
+	if w.isCached {
+		readBytes = getAheadBytes(w.latest)
+	}
 	w.consumedBytes += readBytes
 	// A program that reads only the headers of large files, or only scattered files, gains nothing.
 	isWhole := readBytes >= min(w.latest.entry.Size, maxFileAheadBytes)
@@ -123,17 +134,17 @@ func (w *walk) consumeFile(file *File) {
 	}
 	index, isHeld := w.skipped.findFile(file)
 	if isHeld {
-		w.skipped.removeFile(index).Close()
+		w.skipped.removeFile(index).endUse()
 	}
 }
 
 // releaseExcess keeps at most limitBytes, and half of that in skipped files.
 func (w *walk) releaseExcess(limitBytes int64) {
 	for w.skipped.byteCount > limitBytes/2 {
-		w.skipped.removeFile(0).Close()
+		w.skipped.removeFile(0).endUse()
 	}
 	for w.ahead.byteCount+w.skipped.byteCount > limitBytes {
-		w.ahead.removeFile(len(w.ahead.files) - 1).Close()
+		w.ahead.removeFile(len(w.ahead.files) - 1).endUse()
 	}
 }
 
@@ -144,7 +155,7 @@ func (w *walk) computeAheadLimit(shareBytes int64) int64 {
 	return int64(min(max(idleTimeoutBytes, minWalkBytes), float64(shareBytes-w.skipped.byteCount)))
 }
 
-// advanceWalk follows the first read of a run's file.
+// advanceWalk follows the first read of a run's file, or its close without one.
 func (n *Namespace) advanceWalk(file *File) {
 	t := n.trees.findLoadedTree(getRunID(file.entry.run))
 	if t == nil {
@@ -162,22 +173,31 @@ func (n *Namespace) advanceWalk(file *File) {
 		w.fetchStartedAt = time.Now()
 	}
 	shareBytes := table.enforceShares()
-	if w.creditFileCount == 0 {
-		return
+	added := n.extendWalk(w, t, shareBytes)
+	if w.isCached {
+		for _, next := range added {
+			go func() { next.finishOpen(n.openReader(next.entry)) }()
+		}
+	} else if len(added) > 0 {
+		go n.fetchAhead(t, added)
 	}
+}
+
+// extendWalk requires walkTable.mutex. It returns the files that the caller must open.
+func (n *Namespace) extendWalk(w *walk, t *tree, shareBytes int64) (added []*File) {
 	limitBytes := w.computeAheadLimit(shareBytes)
+	limitCount := math.MaxInt
+	if w.isCached {
+		limitCount = maxOpenedAheadCount
+	}
 	// Each batch can double the files ahead, so there are few lookups, and a read of a pack serves several files.
 	canDouble := (w.creditFileCount >= len(w.ahead.files)) && (w.creditBytes >= w.ahead.byteCount)
-	if !canDouble || (w.ahead.byteCount > limitBytes/2) {
-		return
+	if !canDouble || (w.ahead.byteCount > limitBytes/2) || (len(w.ahead.files) > limitCount/2) {
+		return nil
 	}
-	var added []*File
-	for (w.creditFileCount > 0) && (w.creditBytes > 0) && (w.ahead.byteCount < limitBytes) {
-		index := w.position + len(w.ahead.files) + 1
-		if index == len(t.manifest.Files) {
-			break
-		}
-		entry := t.getFileEntry(index)
+	limitCount = min(limitCount, len(w.ahead.files)+w.creditFileCount, len(t.manifest.Files)-1-w.position)
+	for (len(w.ahead.files) < limitCount) && (w.creditBytes > 0) && (w.ahead.byteCount < limitBytes) {
+		entry := t.getFileEntry(w.position + len(w.ahead.files) + 1)
 		if w.ahead.byteCount+w.skipped.byteCount+computeAheadBytes(entry.Size) > shareBytes {
 			break
 		}
@@ -189,9 +209,7 @@ func (n *Namespace) advanceWalk(file *File) {
 			added = append(added, next)
 		}
 	}
-	if len(added) > 0 {
-		go n.fetchAhead(t, added)
-	}
+	return added
 }
 
 // fetchAhead reads the small files whole, and opens the large ones.

@@ -1,0 +1,40 @@
+package namespace
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+)
+
+func TestWalksShareOneMemoryLimit(t *testing.T) {
+	var manifest runs.Manifest
+	for index := range 1000 {
+		manifest.Files = append(manifest.Files, runs.ManifestFile{Path: fmt.Sprintf("%03d", index), Size: 900 << 10})
+	}
+	n := &Namespace{}
+	for index := range maxWalkCount {
+		info := objectio.ObjectInfo{Key: fmt.Sprint(index, "/", runs.ManifestName)}
+		runTree := newTree(runs.New(nil).NewManifestCheck().NewStoredRun(info), manifest)
+		added := &walk{
+			creditFileCount: math.MaxInt32, creditBytes: math.MaxInt64, consumedBytes: 1 << 50,
+			fetchStartedAt: time.Now(),
+		}
+		n.walks.walks = append(n.walks.walks, added)
+		for _, file := range n.extendWalk(added, runTree, n.walks.enforceShares()) {
+			close(file.done)
+		}
+		require.NotEmpty(t, added.ahead.files)
+		require.LessOrEqual(t, added.ahead.byteCount, int64(maxWalkBytes))
+		var totalBytes int64
+		for _, file := range n.files.files {
+			totalBytes += file.entry.Size
+		}
+		require.LessOrEqual(t, totalBytes, int64(maxTotalWalkBytes))
+	}
+}
