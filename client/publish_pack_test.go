@@ -202,6 +202,25 @@ func TestPackIsStagedAgainAfterItsAttemptHasExpired(t *testing.T) {
 	})
 }
 
+func TestFileThatChangesBeforeItsPackIsStagedAgainIsNotStored(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		useOneShard(options)
+		options.Settings.StageTimeout = config.Duration{Duration: 5 * time.Second}
+	}
+	runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+		files := fstest.MapFS{"first": {Data: testutil.GenerateBytes(smallSize)}, "second": {Data: []byte("inline")}}
+		directory := writeRun(t, files)
+		publisher := f.newInterceptedClient(protocol.Method_PROPOSE, "inline", sync.OnceFunc(func() {
+			assert.NoError(t, os.WriteFile(filepath.Join(directory, "first"), make([]byte, smallSize), 0o644))
+			f.Network.Isolate("intercepted")
+			time.AfterFunc(20*time.Second, f.Network.Heal)
+		}))
+		_, err := publisher.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{})
+		require.ErrorIs(t, err, client.ErrFileChanged)
+		f.requireAbsent("run/first")
+	})
+}
+
 // The lookup finds the write-once key unused. Before the commit, a multipart object with the same bytes comes and goes.
 func TestMemberThatNeedsAComparisonIsPutByItself(t *testing.T) {
 	runInConfiguredCluster(t, useOneShard, func(t *testing.T, f *fixture) {

@@ -18,12 +18,21 @@ type Buffer struct {
 
 	storage    []byte
 	isReleased bool
+	// slab is set if storage begins at its firstUnit, and belongs to commandArena instead of a pool.
+	slab      *arenaSlab
+	firstUnit int
 }
 
 // Get returns a buffer whose Bytes has length size and arbitrary contents.
 func Get(size int) *Buffer {
 	if size > 1<<maxSizeBits {
 		return Wrap(make([]byte, size))
+	}
+	if (size >= minArenaBufferBytes) && (size <= maxArenaBufferBytes) && usesHugePages.Load() {
+		b := commandArena.getBuffer(size)
+		if b != nil {
+			return b
+		}
 	}
 	classIndex, capacity := findClass(size)
 	b, _ := selectPool(classIndex, capacity).Get().(*Buffer)
@@ -56,7 +65,10 @@ func (b *Buffer) Release() {
 	}
 	b.Bytes = nil
 	b.isReleased = true
-	if b.storage != nil {
+	switch {
+	case b.slab != nil:
+		commandArena.releaseBuffer(b)
+	case b.storage != nil:
 		selectPool(findClass(len(b.storage))).Put(b)
 	}
 }

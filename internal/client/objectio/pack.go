@@ -146,12 +146,33 @@ type Pack struct {
 	// Target has the key of the first member.
 	Target Target
 	data   *buffer.Buffer
-	// onStaged, if set, follows each successful staging of data.
-	onStaged func()
+	// onStaged, if set, follows the first staging, which releases data. A further one then calls read again.
+	onStaged func(spanBytes int)
+	plan     PackPlan
+	read     MemberReader
 }
 
 // Release frees the content. The members stay valid.
-func (p *Pack) Release() { p.data.Release() }
+func (p *Pack) Release() {
+	p.data.Release()
+	p.data = nil
+}
+
+// rebuildContent replaces the released content, and the spans of the members. It requires the same checksums.
+func (p *Pack) rebuildContent(ctx context.Context) error {
+	rebuilt, err := BuildPack(ctx, p.plan, p.read)
+	if err != nil {
+		return err
+	}
+	p.data = rebuilt.data
+	for index, member := range rebuilt.Members {
+		if !member.Object.HasSameChecksum(p.Members[index].Object) {
+			return fmt.Errorf("%w: member %q has changed before it was staged again", ErrFileChanged, member.Key)
+		}
+		p.Members[index].Span = member.Span
+	}
+	return nil
+}
 
 // BuildPack reads the objects of a plan, which has at least one.
 func BuildPack(ctx context.Context, plan PackPlan, read MemberReader) (*Pack, error) {
@@ -161,7 +182,7 @@ func BuildPack(ctx context.Context, plan PackPlan, read MemberReader) (*Pack, er
 	}
 	pack := &Pack{
 		Members: make([]*protocol.PackMember, len(plan.Entries)), Target: plan.target,
-		data: buffer.Get(offsets[len(plan.Entries)]),
+		data: buffer.Get(offsets[len(plan.Entries)]), plan: plan, read: read,
 	}
 	pack.Target.Key = plan.Entries[0].Key
 	group, ctx := errgroup.WithContext(ctx)
@@ -229,9 +250,18 @@ func (c *Client) StagePackContent(ctx context.Context, pack *Pack) (*protocol.St
 	if spanCount == 0 {
 		return nil, nil
 	}
+	if pack.data == nil {
+		err := pack.rebuildContent(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	spanBytes := len(pack.data.Bytes)
 	stripe, err := c.StagePack(ctx, pack.Target, pack.data.Bytes, spanCount)
 	if (err == nil) && (pack.onStaged != nil) {
-		pack.onStaged()
+		pack.Release()
+		pack.onStaged(spanBytes)
+		pack.onStaged = nil
 	}
 	return stripe, err
 }

@@ -15,6 +15,10 @@ const (
 	minPackWindowBytes = 1 << 20
 	// memberWeightBytes stands for the part of a request that describes a member.
 	memberWeightBytes = 256
+	// The first touch of memory costs more than the transfer of its bytes. So a caller that knows its total has at
+	// most one part in bufferReuseCount in flight, or minReusedWindowBytes.
+	bufferReuseCount     = 4
+	minReusedWindowBytes = 4 << 20
 	// A window grows faster while it holds less than the link delivers in targetRoundDuration.
 	targetRoundDuration = 2 * time.Second
 )
@@ -24,9 +28,9 @@ const (
 // each slow one. The zero value is ready for use.
 type PackWindow struct {
 	mutex sync.Mutex
-	// The limit is minPackWindowBytes + extraBytes.
-	extraBytes, inFlightBytes int
-	meter                     admission.DeliveryMeter
+	// The limit is minPackWindowBytes + extraBytes, and at most maxBytes unless that is 0.
+	extraBytes, inFlightBytes, maxBytes int
+	meter                               admission.DeliveryMeter
 	// waiters is in order of arrival. It is empty while the first one would fit.
 	waiters []*packWaiter
 }
@@ -36,6 +40,22 @@ type packWaiter struct {
 	entries            []PackEntry
 	entryCount, weight int
 	admitted           chan struct{}
+}
+
+// SetTotalBytes announces the size of the transfers that follow.
+func (w *PackWindow) SetTotalBytes(totalBytes int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.maxBytes = max(totalBytes/bufferReuseCount, minReusedWindowBytes)
+	w.setExtraBytesLocked(w.extraBytes)
+	w.admitWaitersLocked()
+}
+
+func (w *PackWindow) setExtraBytesLocked(extraBytes int) {
+	w.extraBytes = max(extraBytes, 0)
+	if w.maxBytes != 0 {
+		w.extraBytes = min(w.extraBytes, w.maxBytes-minPackWindowBytes)
+	}
 }
 
 // PutPlan builds and puts the objects of plan, as one pack if the window allows that. It passes the entries and the
@@ -70,12 +90,11 @@ func (w *PackWindow) sendPlan(
 		startTime := time.Now()
 		var results []MemberResult
 		if err == nil {
-			// The spans no longer use the link while their log entry is pending.
-			pack.onStaged = sync.OnceFunc(func() {
-				spanBytes := min(len(pack.data.Bytes), weight)
-				weight -= spanBytes
-				w.releaseWeight(spanBytes, time.Since(startTime))
-			})
+			// The spans use neither the link nor memory while their log entry is pending.
+			pack.onStaged = func(spanBytes int) {
+				w.releaseWeight(min(spanBytes, weight), time.Since(startTime))
+				weight -= min(spanBytes, weight)
+			}
 			results, err = send(ctx, pack)
 			pack.Release()
 		}
@@ -161,10 +180,10 @@ func (w *PackWindow) releaseWeight(weight int, duration time.Duration) {
 	growthBytes := w.meter.RecordDelivery(int64(weight), int64(limitBytes), duration, targetRoundDuration)
 	switch {
 	case duration >= maxPromptStripeDuration:
-		w.extraBytes -= min(weight, w.extraBytes)
+		w.setExtraBytesLocked(w.extraBytes - weight)
 	case w.extraBytes < 4*w.inFlightBytes:
 		// Only a limit that is in use grows, so that it can shrink within a few rounds.
-		w.extraBytes += int(growthBytes)
+		w.setExtraBytesLocked(w.extraBytes + int(growthBytes))
 	}
 	w.inFlightBytes -= weight
 	w.admitWaitersLocked()

@@ -28,6 +28,9 @@ func (c *Client) FitsPack(size int64) bool {
 	return size <= int64(min(c.GetSettings().InlineLimitBytes, maxInlineMemberBytes))
 }
 
+// GetPackWindow returns the window of StagePlan.
+func (u *RunUpload) GetPackWindow() *PackWindow { return &u.window }
+
 // StagePlan is PutPlan, but makes the objects members, in place of the earlier ones of their keys.
 func (u *RunUpload) StagePlan(
 	ctx context.Context, plan PackPlan, maxMemberCount int, read MemberReader, onStaged func([]PackEntry),

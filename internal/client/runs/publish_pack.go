@@ -42,7 +42,7 @@ func (u *uploader) storeWindow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return u.forEachUpload(ctx, uploads, func(ctx context.Context, next *upload) error {
+	return u.forEachUpload(ctx, uploads, &u.window, func(ctx context.Context, next *upload) error {
 		storeFile := func(ctx context.Context) error { return u.progress.processFile(ctx, next.file, u.storeFile) }
 		switch {
 		case next.file == nil:
@@ -54,10 +54,15 @@ func (u *uploader) storeWindow(ctx context.Context) error {
 	})
 }
 
-// forEachUpload is forEachTransfer. process must pass each upload that has a plan through a PackWindow.
+// forEachUpload is forEachTransfer. process must pass each upload that has a plan through window.
 func (p *publication) forEachUpload(
-	ctx context.Context, uploads []upload, process func(context.Context, *upload) error,
+	ctx context.Context, uploads []upload, window *objectio.PackWindow, process func(context.Context, *upload) error,
 ) error {
+	packedBytes := 0
+	for _, next := range uploads {
+		packedBytes += next.plan.SumSizes()
+	}
+	window.SetTotalBytes(packedBytes)
 	produce := newLargestFirstProducer(uploads, func(next *upload) int64 { return next.size }, process)
 	if p.client.objects.SupportsPacks() {
 		return runWindowedTransfers(ctx, p.options.Concurrency, produce)
