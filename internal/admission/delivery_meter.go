@@ -12,31 +12,34 @@ const maxGrowthFactor = 8
 // one transfer does not show that rate: it includes the latency of the servers, which a larger window would hide.
 // The zero value is ready for use. It is not safe for concurrent use.
 type DeliveryMeter struct {
-	// recent is in order of time, and covers the latest targetDuration.
-	recent      []delivery
-	totalWeight int64
+	// recent is in order of endTime, and covers the latest targetDuration.
+	recent []delivery
 }
 
 type delivery struct {
-	endTime time.Time
-	// earlierWeight is that of all deliveries before this one.
-	earlierWeight int64
+	startTime, endTime time.Time
+	weight             int64
 }
 
 // RecordDelivery follows a transfer of weight that took duration. It returns the growth that lets a window of limit
 // hold the deliveries of targetDuration, but at least weight, and at most maxGrowthFactor times that.
 func (m *DeliveryMeter) RecordDelivery(weight, limit int64, duration, targetDuration time.Duration) (growth int64) {
 	now := time.Now()
-	m.recent = append(m.selectDeliveriesAfter(now.Add(-targetDuration)), delivery{now, m.totalWeight})
-	m.totalWeight += weight
-	duration = max(duration, time.Microsecond)
-	deliveredWeight := m.totalWeight - m.selectDeliveriesAfter(now.Add(-duration))[0].earlierWeight
-	targetLimit := float64(deliveredWeight) * float64(targetDuration) / float64(duration)
+	for (len(m.recent) > 0) && (now.Sub(m.recent[0].endTime) > targetDuration) {
+		m.recent = m.recent[1:]
+	}
+	startTime := now.Add(-max(duration, time.Microsecond))
+	m.recent = append(m.recent, delivery{startTime: startTime, endTime: now, weight: weight})
+	// The transfers that have ended during this one may have used the link since their own start.
+	var deliveredWeight int64
+	var interval time.Duration
+	for _, overlapping := range slices.Backward(m.recent) {
+		if !overlapping.endTime.After(startTime) {
+			break
+		}
+		deliveredWeight += overlapping.weight
+		interval = max(interval, now.Sub(overlapping.startTime))
+	}
+	targetLimit := float64(deliveredWeight) * float64(targetDuration) / float64(interval)
 	return min(max(int64(targetLimit)-limit, weight), maxGrowthFactor*weight)
-}
-
-func (m *DeliveryMeter) selectDeliveriesAfter(startTime time.Time) []delivery {
-	compareEndTime := func(d delivery, target time.Time) int { return d.endTime.Compare(target) }
-	index, _ := slices.BinarySearchFunc(m.recent, startTime.Add(time.Nanosecond), compareEndTime)
-	return m.recent[index:]
 }

@@ -8,6 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestShortTransferIsNotCreditedWithALongOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter DeliveryMeter
+		meter.RecordDelivery(1000, 1000, 10*time.Second, time.Second)
+		require.EqualValues(t, 10, meter.RecordDelivery(10, 1000, 100*time.Millisecond, time.Second))
+	})
+}
+
 func TestGrowthFollowsTheDeliveryRate(t *testing.T) {
 	const transferCount, weight, targetDuration = 100, 1000, 2 * time.Second
 	// computeLimit runs one round of transfers that start together, and end at equal intervals after latency.

@@ -13,6 +13,8 @@ import (
 const (
 	// minPackWindowBytes lets a link of about 60 KB/s store its first packs within the default timeout.
 	minPackWindowBytes = 1 << 20
+	// A pack that takes nearTimeoutDuration halves even that.
+	nearTimeoutDuration = DefaultTimeout / 4
 	// memberWeightBytes stands for the part of a request that describes a member.
 	memberWeightBytes = 256
 	// The first touch of memory costs more than the transfer of its bytes. So a caller that knows its total has at
@@ -52,7 +54,7 @@ func (w *PackWindow) SetTotalBytes(totalBytes int) {
 }
 
 func (w *PackWindow) setExtraBytesLocked(extraBytes int) {
-	w.extraBytes = max(extraBytes, 0)
+	w.extraBytes = extraBytes
 	if w.maxBytes != 0 {
 		w.extraBytes = min(w.extraBytes, w.maxBytes-minPackWindowBytes)
 	}
@@ -179,8 +181,10 @@ func (w *PackWindow) releaseWeight(weight int, duration time.Duration) {
 	limitBytes := minPackWindowBytes + w.extraBytes
 	growthBytes := w.meter.RecordDelivery(int64(weight), int64(limitBytes), duration, targetRoundDuration)
 	switch {
+	case duration >= nearTimeoutDuration:
+		w.extraBytes = max(w.extraBytes-weight, -minPackWindowBytes/2)
 	case duration >= maxPromptStripeDuration:
-		w.setExtraBytesLocked(w.extraBytes - weight)
+		w.extraBytes = max(w.extraBytes-weight, min(w.extraBytes, 0))
 	case w.extraBytes < 4*w.inFlightBytes:
 		// Only a limit that is in use grows, so that it can shrink within a few rounds.
 		w.setExtraBytesLocked(w.extraBytes + int(growthBytes))

@@ -42,6 +42,13 @@ func TestPackWindowGrowsDespiteSlowServers(t *testing.T) {
 	})
 }
 
+func TestPackWindowShrinksBeforeTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Equal(t, []int{4, 4}, countTransfersByRound(t, &PackWindow{}, 8, maxPromptStripeDuration))
+		require.Equal(t, []int{4, 2, 2}, countTransfersByRound(t, &PackWindow{}, 8, nearTimeoutDuration))
+	})
+}
+
 func TestPackWindowHoldsAPartOfTheTotal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var window PackWindow
