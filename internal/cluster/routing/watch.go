@@ -27,16 +27,21 @@ const (
 	maxWatchRetryDelay   = time.Second
 	// Up to maxPreconnectedSeeds seeds are dialed while the first map is fetched, since one leads the first shard used.
 	maxPreconnectedSeeds = 3
+	// Thousands of clients may be idle, so their polls need neither pings nor handshakes. A client pings only
+	// after pollProbeDelay, and prefers its connected servers except in one of pollsPerDial polls.
+	pollProbeDelay = watchWait + 500*time.Millisecond
+	pollsPerDial   = 20
 )
 
 func (r *Router) watchMap() {
 	retryIndex := 0
 	lastAddress := ""
-	for r.ctx.Err() == nil {
+	for pollCount := 1; r.ctx.Err() == nil; pollCount++ {
 		startTime := time.Now()
 		view := r.view.Load()
+		prefersConnected := r.isCompact && (pollCount%pollsPerDial != 0)
 		var err error
-		lastAddress, err = r.pollMap(view, lastAddress)
+		lastAddress, err = r.pollMap(view, r.listWatchAddresses(view, lastAddress, prefersConnected))
 		r.setWatchError(err)
 		if r.view.Load() != view || (err == nil && time.Since(startTime) >= watchWait/2) {
 			retryIndex = 0
@@ -92,7 +97,7 @@ func hostsControlReplica(view *clustermap.View, address string) bool {
 
 // listWatchAddresses returns the metadata servers in random order, except that the unresponsive ones
 // and lastAddress, whose map may be stale, come last.
-func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) []string {
+func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string, prefersConnected bool) []string {
 	addresses := slices.Clone(r.options.MetadataAddresses)
 	if view != nil {
 		for _, node := range view.Nodes() {
@@ -102,7 +107,7 @@ func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) [
 			}
 		}
 	}
-	var replicas, preferred, others []string
+	var first, preferred, others []string
 	for _, index := range rand.Perm(len(addresses)) {
 		address := addresses[index]
 		switch {
@@ -110,20 +115,20 @@ func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) [
 			others = slices.Insert(others, 0, address)
 		case !r.pool.IsResponsive(address):
 			others = append(others, address)
-		case (view != nil) && r.prefersControlReplicas.Load() && hostsControlReplica(view, address):
-			replicas = append(replicas, address)
+		case (view != nil) && r.prefersControlReplicas.Load() && hostsControlReplica(view, address),
+			prefersConnected && r.pool.HasConnection(address):
+			first = append(first, address)
 		default:
 			preferred = append(preferred, address)
 		}
 	}
-	return slices.Concat(replicas, preferred, others)
+	return slices.Concat(first, preferred, others)
 }
 
 // pollMap long-polls one server after another until one answers, and returns its address.
 // An unresponsive server's request stays open.
-func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, error) {
+func (r *Router) pollMap(view *clustermap.View, addresses []string) (string, error) {
 	query := r.newMapQuery(view)
-	addresses := r.listWatchAddresses(view, lastAddress)
 	ctx, cancel := context.WithTimeout(r.ctx, watchTimeout)
 	defer cancel()
 	tries := newTrySet(r.pool)
@@ -131,6 +136,7 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 	message := &protocol.WatchMapRequest{KnownEpoch: query.knownEpoch, Form: query.form}
 	message.WaitMs = uint32(watchWait.Milliseconds())
 	request := rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true}
+	request.SkipsPings = r.isCompact && (view != nil)
 	if view == nil {
 		request.IsEmbeddable = true
 		request.CallLog = &r.firstMapCalls
@@ -169,14 +175,21 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 		if (view == nil) && (len(addresses) <= maxPreconnectedSeeds) {
 			r.connectToAll(addresses[nextIndex:])
 		}
-		var hedgeTimer <-chan time.Time
+		var hedgeTimer, probeTimer <-chan time.Time
 		if view == nil && nextIndex < len(addresses) {
 			hedgeTimer = time.After(getHedgeDelay(nextIndex))
+		}
+		if request.SkipsPings {
+			probeTimer = time.After(pollProbeDelay)
 		}
 		select {
 		case <-tries.events:
 		case <-hedgeTimer:
 			isHedgeDue = true
+		case <-probeTimer:
+			for _, open := range tries.open {
+				r.pool.Probe(open.address)
+			}
 		case <-ctx.Done():
 			err := protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
 			return "", cmp.Or[error](protocol.FindUnformedClusterError(lastError), err)

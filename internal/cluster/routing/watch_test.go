@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,8 +35,17 @@ func TestFirstFetchSkipsFailedSeeds(t *testing.T) {
 }
 
 func TestWatcherLeavesStaleAndFailedServers(t *testing.T) {
+	testStaleAndFailedServers(t, func(*Router) {})
+}
+
+func TestClientLeavesStaleAndFailedServers(t *testing.T) {
+	testStaleAndFailedServers(t, func(router *Router) { router.UseCompactMap("") })
+}
+
+func testStaleAndFailedServers(t *testing.T, configure func(*Router)) {
 	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(protocol.NodeID)) {
 		router := cluster.newRouter(nodeCredential, 1)
+		configure(router)
 		_, err := router.WaitForView(t.Context(), 1)
 		require.NoError(t, err)
 		changed, cancel := router.Subscribe()
@@ -47,6 +57,26 @@ func TestWatcherLeavesStaleAndFailedServers(t *testing.T) {
 		case <-time.After(4 * watchWait):
 		}
 		require.EqualValues(t, 2, router.View().Epoch())
+	})
+}
+
+func TestIdleClientPollsWithoutPingsOrDials(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		router := cluster.newRouter(nodeCredential, 1)
+		router.UseCompactMap("")
+		_, err := router.WaitForView(t.Context(), 1)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		var packetCount atomic.Int64
+		cluster.network.SetPacketRate("client", 1000)
+		cluster.network.ExemptPackets(func(string, string, []byte) bool {
+			packetCount.Add(1)
+			return true
+		})
+		const pollCount = 15
+		time.Sleep(pollCount * watchWait)
+		require.EqualValues(t, pollCount, packetCount.Load())
+		require.EqualValues(t, 2, router.Pool().GetDialCount())
 	})
 }
 
