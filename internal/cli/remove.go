@@ -78,7 +78,8 @@ func (a *application) removePrefix(ctx context.Context, store *client.Client, bu
 			bar.set(int64(progress.DoneFileCount), int64(progress.TotalFileCount))
 		}
 	}
-	deleted, err := store.DeletePrefix(ctx, bucket, prefix, client.DeletePrefixOptions{Progress: report})
+	options := client.DeletePrefixOptions{Progress: a.limitProcessors(report)}
+	deleted, err := store.DeletePrefix(ctx, bucket, prefix, options)
 	bar.close()
 	if err != nil {
 		return adviseResuming(ctx, err)

@@ -28,7 +28,7 @@ func (a *application) newPublishCommand() *cobra.Command {
 	publishRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 		buffer.EnableHugePages()
 		bar := a.newProgressBar("publish")
-		options.Progress = withHugeHeap(bar.setRunProgress)
+		options.Progress = a.limitProcessors(withHugeHeap(bar.setRunProgress))
 		options.OnWait = a.reportPublishWait
 		options.OnWarning = func(err error) { fmt.Fprintln(a.stderr, "cpstore: warning:", err) }
 		run, err := store.Publish(ctx, arguments[0], bucket, prefix, options)
@@ -171,7 +171,7 @@ func (a *application) newDownloadCommand() *cobra.Command {
 	downloadRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 		buffer.EnableHugePages()
 		bar := a.newProgressBar("download")
-		options.Progress = withHugeHeap(bar.setRunProgress)
+		options.Progress = a.limitProcessors(withHugeHeap(bar.setRunProgress))
 		options.OnMissingFile = func(key string) {
 			fmt.Fprintf(a.stderr, "cpstore: the manifest is a copy; waiting for its files, such as %q\n", key)
 		}

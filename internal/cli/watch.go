@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -41,7 +40,7 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 			a.logger = slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 		},
 		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-			a.useOneProcessor()
+			a.useOneProcessor() // Each event would otherwise wake idle threads.
 			bucket, prefix, _ := strings.Cut(arguments[0], "/")
 			options.Prefix = prefix
 			err := a.runWatchWithFlags(ctx, store, bucket, options, triggerOptions)
@@ -60,14 +59,6 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 	command.MarkFlagsMutuallyExclusive("runs", "suffix")
 	a.addTriggerFlags(command, &options, &triggerOptions)
 	return command
-}
-
-// useOneProcessor spares each event the wake-ups of idle threads, unless the environment sets GOMAXPROCS
-// or the command shares its process, as in a test.
-func (a *application) useOneProcessor() {
-	if (a.stdout == os.Stdout) && (os.Getenv("GOMAXPROCS") == "") {
-		runtime.GOMAXPROCS(1)
-	}
 }
 
 func (a *application) runWatch(
