@@ -102,3 +102,9 @@ func (s *trySet) isOpenAt(address string) bool {
 func (s *trySet) hasResponsiveServer() bool {
 	return slices.ContainsFunc(s.open, func(t try) bool { return s.pool.IsResponsive(t.address) })
 }
+
+func (s *trySet) probeServers() {
+	for _, t := range s.open {
+		s.pool.Probe(t.address)
+	}
+}

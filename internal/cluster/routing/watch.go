@@ -125,14 +125,7 @@ func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string, p
 	return slices.Concat(first, preferred, others)
 }
 
-// pollMap long-polls one server after another until one answers, and returns its address.
-// An unresponsive server's request stays open.
-func (r *Router) pollMap(view *clustermap.View, addresses []string) (string, error) {
-	query := r.newMapQuery(view)
-	ctx, cancel := context.WithTimeout(r.ctx, watchTimeout)
-	defer cancel()
-	tries := newTrySet(r.pool)
-	defer tries.cancelAll()
+func (r *Router) newPollRequest(view *clustermap.View, query mapQuery) rpc.Request {
 	message := &protocol.WatchMapRequest{KnownEpoch: query.knownEpoch, Form: query.form}
 	message.WaitMs = uint32(watchWait.Milliseconds())
 	request := rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true}
@@ -141,6 +134,18 @@ func (r *Router) pollMap(view *clustermap.View, addresses []string) (string, err
 		request.IsEmbeddable = true
 		request.CallLog = &r.firstMapCalls
 	}
+	return request
+}
+
+// pollMap long-polls one server after another until one answers, and returns its address.
+// An unresponsive server's request stays open.
+func (r *Router) pollMap(view *clustermap.View, addresses []string) (string, error) {
+	query := r.newMapQuery(view)
+	ctx, cancel := context.WithTimeout(r.ctx, watchTimeout)
+	defer cancel()
+	tries := newTrySet(r.pool)
+	defer tries.cancelAll()
+	request := r.newPollRequest(view, query)
 	lastError := errors.New("no metadata server address is configured")
 	var refusals []error
 	for nextIndex, isHedgeDue := 0, false; ; {
@@ -187,9 +192,7 @@ func (r *Router) pollMap(view *clustermap.View, addresses []string) (string, err
 		case <-hedgeTimer:
 			isHedgeDue = true
 		case <-probeTimer:
-			for _, open := range tries.open {
-				r.pool.Probe(open.address)
-			}
+			tries.probeServers()
 		case <-ctx.Done():
 			err := protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
 			return "", cmp.Or[error](protocol.FindUnformedClusterError(lastError), err)
