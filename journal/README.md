@@ -50,6 +50,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Hot shards, and the confirmation's round trip](hot-lookups.md)
 - [Listings after a mass deletion](listing-tombstones.md)
 - [Watching a prefix](watch.md)
+- [Runs times watchers](watch-cost.md)
 - [Publishing while the instrument writes](publish-until.md)
 - [A manifest equals the directory at one instant](stable-scans.md)
 - [Triggers, runs from S3, and visible digests](triggers-and-in-place.md)

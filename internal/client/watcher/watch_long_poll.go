@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxWatchWait is the longest time between two replies to a long poll, and so the age of an idle watcher's positions.
+	// maxWatchWait is the interval of the replies to an idle watcher, and so the age of its positions.
 	maxWatchWait = 10 * time.Second
 	// watchSilenceTimeout detects a silent server whose successor's announcement is lost.
 	watchSilenceTimeout = maxWatchWait + (5 * time.Second)
