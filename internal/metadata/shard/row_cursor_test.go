@@ -166,3 +166,14 @@ func TestBatchOfNewKeysMakesNoReadForEachKey(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstPackOfARunUploadReadsNoMember(t *testing.T) {
+	countReads := func(keys ...string) int64 {
+		r := newFaultyReplica(t)
+		other := r.newStagePack("run/a")
+		other.RunUpload.OwnerKeyId = "other"
+		r.requireSuccess(other)
+		return r.countFileReads(func() { r.stageMembers(keys...) })
+	}
+	require.Equal(t, countReads("run/a"), countReads("run/a", "run/b", "run/c"))
+}

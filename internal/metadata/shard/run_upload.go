@@ -103,29 +103,6 @@ func (r *reader) getMember(runUploadID uint64, key string) *row.Member {
 	return member
 }
 
-// readMembers is getMember for the ascending keys of a batch. One iterator costs less than their reads.
-func (r *reader) readMembers(runUploadID uint64, named []*protocol.PackMember) []*row.Member {
-	members := make([]*row.Member, len(named))
-	rows := r.makeMemberKey(runUploadID, "")
-	iterator := r.openIterator(rows, rows.computeEnd())
-	if iterator == nil {
-		return members
-	}
-	defer func() { r.recordError(iterator.Close()) }()
-	for index := range named {
-		key := r.makeMemberKey(runUploadID, named[index].Key)
-		if iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key) {
-			value, err := iterator.ValueAndErr()
-			r.recordError(err)
-			members[index] = &row.Member{}
-			r.decodeRow(key, value, members[index])
-		}
-		// The next seek would clear the error.
-		r.recordError(iterator.Error())
-	}
-	return members
-}
-
 // findRunUpload returns the command's run upload, or nil. It closes one from before a deletion of the bucket.
 func (t *transaction) findRunUpload() *row.RunUpload {
 	runUpload := t.getRunUpload(t.command.BucketId, t.command.RunUpload)
@@ -224,8 +201,16 @@ func (t *transaction) dropMember(bucketID protocol.BucketID, runUploadID uint64,
 	return 0
 }
 
+// mayHaveEarlierMembers is false for a run upload that this entry has created.
+func (t *transaction) mayHaveEarlierMembers(runUploadID uint64) bool {
+	return (runUploadID != t.index) || t.usesPointReads
+}
+
+// replaceMember must not be called twice for one key in an entry.
 func (t *transaction) replaceMember(runUploadID uint64, key string, member *row.Member) {
-	t.dropMember(t.command.BucketId, runUploadID, key)
+	if t.mayHaveEarlierMembers(runUploadID) {
+		t.dropMember(t.command.BucketId, runUploadID, key)
+	}
 	t.setRow(t.makeMemberKey(runUploadID, key), member)
 }
 
@@ -266,7 +251,9 @@ func (t *transaction) applyStagePack(pack *protocol.CommitPack) *protocol.Error 
 		t.saveAttempt(&row.Attempt{Stripe: stripe})
 	}
 	runUploadID := t.renewRunUpload()
-	t.openMemberCursor(func(key string) rowKey { return t.makeMemberKey(runUploadID, key) })
+	if t.mayHaveEarlierMembers(runUploadID) {
+		t.openMemberCursor(func(key string) rowKey { return t.makeMemberKey(runUploadID, key) })
+	}
 	for _, member := range pack.Members {
 		content := &protocol.Object{Size: member.Object.Size, Checksum: member.Object.Checksum}
 		content.Crc64 = member.Object.Crc64
@@ -279,11 +266,11 @@ func (t *transaction) applyStagePack(pack *protocol.CommitPack) *protocol.Error 
 // applyCommitMembers commits each key with the content of its member.
 func (t *transaction) applyCommitMembers(pack *protocol.CommitPack) *protocol.Error {
 	runUploadID := t.findRunUpload().GetId()
-	members := t.readMembers(runUploadID, pack.Members)
+	t.openMemberCursor(func(key string) rowKey { return t.makeMemberKey(runUploadID, key) })
 	t.detectNewKeys()
 	for index, named := range pack.Members {
 		result := t.applyMember(index, func() *protocol.Error {
-			return t.commitMember(members[index], named.Parts)
+			return t.commitMember(t.getMember(runUploadID, named.Key), named.Parts)
 		})
 		if result.Outcome.GetVersion() == t.index {
 			t.deleteRow(t.makeMemberKey(runUploadID, named.Key))
