@@ -129,35 +129,27 @@ func listObjects(
 	reads []shardRead, scope clustermap.Scope, openIterator iteratorOpener, request *protocol.ListObjectsRequest,
 	response *protocol.ListObjectsResponse, yield func() error,
 ) (err error) {
-	var iterators []*scopedIterator
+	seeker := &shardSeeker{openIterator: openIterator, scope: scope, start: request.Start}
+	defer func() { err = cmp.Or(err, seeker.closeIterators()) }()
 	for _, read := range reads {
-		var iterator *scopedIterator
 		err = yield()
 		if err == nil {
-			iterator, err = openIterator(read.machine, scope)
+			err = seeker.seekShard(read.machine)
 		}
 		if err != nil {
-			break
+			return err
 		}
-		iterators = append(iterators, iterator)
 	}
-	if err == nil {
-		response.Entries, response.IsTruncated, err = mergeObjects(iterators, request, yield)
-	}
-	for _, iterator := range iterators {
-		err = cmp.Or(err, iterator.Close())
-	}
+	response.Entries, response.IsTruncated, err = mergeObjects(seeker.positioned, request, yield)
 	return err
 }
 
-// mergeObjects returns the first entries of the merged iterators. It decodes only the objects that it returns,
+// mergeObjects returns the first entries of the positioned iterators. It decodes only the objects that it returns,
 // and skips the keys under a common prefix with one seek per shard that has any.
 func mergeObjects(
 	iterators []*scopedIterator, request *protocol.ListObjectsRequest, yield func() error,
 ) (entries []*protocol.ListEntry, isTruncated bool, err error) {
-	merged := iteratorHeap(slices.DeleteFunc(slices.Clone(iterators), func(iterator *scopedIterator) bool {
-		return !iterator.SeekGE(request.Start)
-	}))
+	merged := iteratorHeap(slices.Clone(iterators))
 	heap.Init(&merged)
 	delimiter := []byte(request.Delimiter)
 	limit := int(request.Limit)

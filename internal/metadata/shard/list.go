@@ -16,6 +16,7 @@ import (
 type ObjectIterator struct {
 	reader
 	iterator *listingIterator
+	bucketID protocol.BucketID
 	bucket   rowKey
 }
 
@@ -32,6 +33,7 @@ func (s *Shard) newKeyIterator(
 ) (*ObjectIterator, error) {
 	i := &ObjectIterator{
 		reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeKey(table).addBucketID(bucketID),
+		bucketID: bucketID,
 	}
 	_, checkErr := s.checkQueriedBucket(bucketID)
 	if checkErr != nil {
@@ -43,6 +45,20 @@ func (s *Shard) newKeyIterator(
 		return nil, err
 	}
 	return i, nil
+}
+
+// MoveToShard makes the iterator an unpositioned one over the same keys of another shard in its database.
+// It still shows the database as it was at its creation.
+func (i *ObjectIterator) MoveToShard(s *Shard) error {
+	_, err := s.checkQueriedBucket(i.bucketID)
+	if err != nil {
+		return err
+	}
+	prefixBytes := len(i.keyspace)
+	i.keyspace = s.keyPrefix
+	i.bucket = slices.Concat(rowKey(s.keyPrefix), i.bucket[prefixBytes:])
+	i.iterator.setPrefix(slices.Clone(rowKey(s.keyPrefix)).addString(i.iterator.lowerBound[prefixBytes:]))
+	return nil
 }
 
 // SeekGE moves to the first key at or above start, and reports whether there is one.

@@ -83,15 +83,14 @@ func (t *transaction) backfillManifestIndex() {
 // WatchIterator is an ObjectIterator that may omit the keys outside a KeyClass.
 type WatchIterator struct {
 	*ObjectIterator
-	bucketID protocol.BucketID
-	isIndex  bool
+	isIndex bool
 }
 
 // NewWatchIterator returns an iterator over at least the keys of class that begin with prefix.
 func (s *Shard) NewWatchIterator(
 	db pebble.Reader, bucketID protocol.BucketID, class KeyClass, prefix string,
 ) (*WatchIterator, error) {
-	i := &WatchIterator{bucketID: bucketID, isIndex: (class == ManifestKeys) && s.GetStats().hasManifestIndex}
+	i := &WatchIterator{isIndex: (class == ManifestKeys) && s.GetStats().hasManifestIndex}
 	table := tableVersions
 	if i.isIndex {
 		table = tableManifests

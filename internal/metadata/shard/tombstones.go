@@ -75,6 +75,12 @@ type listingIterator struct {
 // Close releases the iterator and returns its first error.
 func (i *listingIterator) Close() error { return cmp.Or(i.err, i.Iterator.Close()) }
 
+// setPrefix makes the iterator an unpositioned one over the rows whose keys begin with prefix.
+func (i *listingIterator) setPrefix(prefix rowKey) {
+	i.lowerBound, i.upperBound = string(prefix), prefix.computeEnd()
+	i.SetBounds(prefix, i.upperBound)
+}
+
 func (i *listingIterator) SeekGE(key []byte) bool {
 	i.moveStartKey = append(i.moveStartKey[:0], max(string(key), i.lowerBound)...)
 	return i.finishMove(i.Iterator.SeekGE(key))
