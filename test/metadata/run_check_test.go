@@ -430,12 +430,12 @@ func TestRemovalThatSpansRecoveryKeepsFilesOfRestoredManifest(t *testing.T) {
 		remover, err := client.New(clientConfig)
 		require.NoError(t, err)
 		defer remover.Close()
-		const replyDelay = 100 * time.Millisecond
 		manifestDeleted := make(chan struct{})
+		// This report follows all fences and the manifest's delete, and precedes the deletes of the files.
 		options := client.DeletePrefixOptions{Progress: func(progress client.Progress) {
 			if progress.DoneFileCount == 1 {
 				for _, node := range f.ListNodes(config.RoleMetadata) {
-					f.Network.SetDelay(node.Config.Name, host, replyDelay)
+					f.Network.Block(host, node.Config.Name)
 				}
 				close(manifestDeleted)
 			}
@@ -446,12 +446,6 @@ func TestRemovalThatSpansRecoveryKeepsFilesOfRestoredManifest(t *testing.T) {
 			results <- err
 		}()
 		<-manifestDeleted
-		// The reply to the second fence, that of the bucket's root, is then in transit.
-		time.Sleep(replyDelay * 3 / 2)
-		for _, node := range f.ListNodes(config.RoleMetadata) {
-			f.Network.Block(host, node.Config.Name)
-		}
-		time.Sleep(replyDelay)
 		f.restoreMetadata(source)
 		f.Network.Heal()
 		err = <-results
