@@ -106,6 +106,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A run in one shard, against packs per shard](run-commit.md)
 - [Reading and removing a run in batches](batched-reads.md)
 - [The cost of a row in a batch](batch-row-cost.md)
+- [The round trips of a removal, and the CPU time of a run's rows](removal-and-row-cost.md)
 - [Following the bottleneck of a run](run-speed.md)
 - [Manifests of 10 million files](manifests.md)
 - [What success means for publish, download and get](runs-and-local-files.md)
