@@ -104,6 +104,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Hot objects](hot-objects.md)
 - [Batches, and publishing small files in packs](packs.md)
 - [A run in one shard, against packs per shard](run-commit.md)
+- [Numbered siblings share a shard](sibling-groups.md)
 - [Reading and removing a run in batches](batched-reads.md)
 - [The cost of a row in a batch](batch-row-cost.md)
 - [The round trips of a removal, and the CPU time of a run's rows](removal-and-row-cost.md)

@@ -59,7 +59,7 @@ def run_scenario():
         for index in range(5000):
             if stop_event.is_set():
                 return
-            cluster.send_request("PUT", f"load/{thread_index}/{index}", body=b"load")
+            cluster.send_request("PUT", f"load/{thread_index}-{index}", body=b"load")
     for thread_index in range(16):
         cluster.threading.Thread(target=put_keys, args=(thread_index,), daemon=True).start()
     time.sleep(1)
