@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
@@ -86,6 +87,8 @@ type batch struct {
 	deadline time.Time
 	// requestBytes is the payload size of each call.
 	requestBytes int
+	// isPartOfJob means that the caller waits for many operations together, as a command on a run does.
+	isPartOfJob bool
 	// hedgeDelay is the tracker's as of the latest timer expiry.
 	hedgeDelay time.Duration
 	// budgetAvailable is nil unless the budget has refused a request since the previous wait.
@@ -104,16 +107,25 @@ type batch struct {
 	isClosed     bool
 }
 
-func (b *batch) initialize(transfer *Transfer, tracker *tracker, callCount, requestBytes int) {
+func (b *batch) initialize(ctx context.Context, transfer *Transfer, tracker *tracker, callCount, requestBytes int) {
 	b.pool = transfer.router.Pool()
 	b.zones = transfer.zones
 	b.tracker = tracker
 	b.startedAt = time.Now()
 	b.requestBytes = requestBytes
-	b.hedgeDelay = tracker.getHedgeDelay(requestBytes, false)
+	b.isPartOfJob = !admission.HasQueueBound(ctx)
+	b.hedgeDelay = b.getHedgeDelay(false)
 	storage := make([]*call, 2*callCount)
 	b.calls, b.completed = storage[:0:callCount], storage[callCount:callCount]
 	b.wake = make(chan struct{}, 1)
+}
+
+func (b *batch) getHedgeDelay(isDown bool) time.Duration {
+	delay := b.tracker.getHedgeDelay(b.requestBytes, isDown)
+	if b.isPartOfJob {
+		return max(delay, b.tracker.getJobHedgeDelay(b.requestBytes))
+	}
+	return delay
 }
 
 // start sends request to started.cacheNode, or else to the server that holds started.diskID.
@@ -173,7 +185,7 @@ func (b *batch) wait(ctx context.Context, callCount int, maxDelay time.Duration)
 		select {
 		case <-b.wake:
 		case <-b.timer.C:
-			b.hedgeDelay = b.tracker.getHedgeDelay(b.requestBytes, false)
+			b.hedgeDelay = b.getHedgeDelay(false)
 		case <-b.budgetAvailable:
 		case <-ctx.Done():
 		}
@@ -201,7 +213,7 @@ func (b *batch) isStraggler(transfer *Transfer, view *clustermap.View, assessed 
 		return true
 	}
 	isDown := transfer.getHealth(view, b.tracker, assessed.diskID) == down
-	return age >= b.tracker.getHedgeDelay(b.requestBytes, isDown)
+	return age >= b.getHedgeDelay(isDown)
 }
 
 // reportStragglers passes the zones of all stragglers to the monitor, also of those that the budget does not cover.

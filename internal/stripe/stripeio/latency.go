@@ -10,6 +10,9 @@ const (
 	latencyWindowLength = 64
 	// medianUpdateInterval is the number of samples between two computations of a full window's median.
 	medianUpdateInterval = 16
+	// The latency of a futile hedge's original is retained for futileRetentionFactor times its duration.
+	futileRetentionFactor = 8
+	maxFutileLatency      = time.Second
 )
 
 // latencyWindow holds the latest request latencies of one size class, over all servers.
@@ -20,6 +23,9 @@ type latencyWindow struct {
 	median time.Duration
 	// lastMinimum is the lowest latency in the latest operation. It shows a general slowdown before median does.
 	lastMinimum time.Duration
+	// futileLatency is the longest of a request that was answered although it had been hedged, until futileEndTime.
+	futileLatency time.Duration
+	futileEndTime time.Time
 }
 
 func (w *latencyWindow) addSample(latency time.Duration) {
@@ -32,6 +38,21 @@ func (w *latencyWindow) addSample(latency time.Duration) {
 	sorted := copied[:min(w.sampleCount, latencyWindowLength)]
 	slices.Sort(sorted)
 	w.median = sorted[(len(sorted)-1)/2]
+}
+
+func (w *latencyWindow) getFutileLatency(now time.Time) time.Duration {
+	if now.After(w.futileEndTime) {
+		return 0
+	}
+	return w.futileLatency
+}
+
+func (w *latencyWindow) recordFutileHedge(latency time.Duration, now time.Time) {
+	latency = min(latency, maxFutileLatency)
+	if latency >= w.getFutileLatency(now) {
+		w.futileLatency = latency
+		w.futileEndTime = now.Add(futileRetentionFactor * latency)
+	}
 }
 
 // Slowness is the base-2 logarithm of a latency relative to that of the other servers.

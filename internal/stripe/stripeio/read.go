@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"strings"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
@@ -109,7 +111,7 @@ func (t *Transfer) newReading(
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
 	requestBytes = cmp.Or(r.byteCount, requestBytes)
 	r.isTiered = t.getPickers().primary.IsTiered()
-	r.initialize(t, r.selectTracker(), r.required.CountFragments(), requestBytes)
+	r.initialize(ctx, t, r.selectTracker(), r.required.CountFragments(), requestBytes)
 	r.callLog = tracing.NewCallLog(ctx)
 	deadline, _ := ctx.Deadline()
 	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
@@ -218,6 +220,11 @@ func (r *reading) hedgeStragglers() {
 			continue
 		}
 		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().CountFragments(), 0) + 1
+		// Decoding around one fragment takes up to k requests. A job waits one more delay for each doubling of them.
+		jobHedgeDelay := time.Duration(bits.Len(uint(addedCount))) * r.hedgeDelay
+		if r.isPartOfJob && (addedCount > 1) && (time.Since(straggler.startedAt) < jobHedgeDelay) {
+			continue
+		}
 		isGranted := r.acquireBudget(addedCount)
 		if !isGranted {
 			return

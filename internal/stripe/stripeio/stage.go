@@ -108,7 +108,7 @@ func (t *Transfer) stageStripe(
 	for index := range fragments {
 		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
 	}
-	s.initialize(t, &t.writes, len(fragments), len(fragments[0]))
+	s.initialize(ctx, t, &t.writes, len(fragments), len(fragments[0]))
 	s.clientKeyID = admission.GetKeyID(ctx)
 	s.callLog = tracing.NewCallLog(ctx)
 	span = tracing.StartSpan(ctx, "write_fragments")

@@ -13,6 +13,8 @@ import (
 const (
 	minReadHedgeDelay  = 3 * time.Millisecond
 	minWriteHedgeDelay = 10 * time.Millisecond
+	// The first answers to a job's concurrent requests are the fastest, so their median is far too short.
+	minJobHedgeDelay = 50 * time.Millisecond
 	// initialHedgeDelay applies until a size class has a latency sample. It doubles with each class.
 	initialHedgeDelay = 200 * time.Millisecond
 	// The hedge delay is this multiple of the median latency.
@@ -62,6 +64,14 @@ func (t *tracker) getHedgeDelay(size int, isDown bool) time.Duration {
 	return max(time.Duration(factor*float64(median)), t.minHedgeDelay)
 }
 
+// getJobHedgeDelay returns the least hedge delay of an operation that is part of a job. A hedged request that was
+// answered shows how long a healthy server takes at present, as on a client machine that is short of processor time.
+func (t *tracker) getJobHedgeDelay(size int) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return max(t.latencies[getSizeClass(size)].getFutileLatency(time.Now()), minJobHedgeDelay)
+}
+
 // recordSuccess updates the latencies and the budget from the calls, of size bytes each, of a successful operation.
 func (t *tracker) recordSuccess(size int, calls []*call) {
 	now := time.Now()
@@ -79,6 +89,9 @@ func (t *tracker) recordSuccess(size int, calls []*call) {
 		case call.isSuccessful():
 			latency = call.latency
 			successCount++
+			if call.isHedged() {
+				window.recordFutileHedge(latency, now)
+			}
 		case call.isInFlight && call.isHedged():
 			latency = now.Sub(call.startedAt)
 		case !call.hasServerFailed():
