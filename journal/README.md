@@ -135,6 +135,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Reaching a leader through a replica](tunnels.md)
 - [A new client's first get](short-handshake.md)
 - [Thousands of clients that start together](new-clients.md)
+- [Connections by the size of a run](connections-by-size.md)
 - [TCP settings](tcp-settings.md)
 - [One goroutine for many connections](shared-poller.md)
 - [The processor governor on contended machines](processor-governor.md)

@@ -16,6 +16,8 @@ A handshake costs both ends together 1.4 ms if it is resumed, and 1.7 ms otherwi
 
 ## The subset
 
+It now [rotates by bytes](connections-by-size.md#placement).
+
 | Option | Decision |
 |---|---|
 | Prefer connected servers | Not built. Reads connect a client to the servers of popular objects, which would then fill faster. |
