@@ -141,6 +141,7 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 		root: root, directory: directory, layout: content.Layout, hasDefaultACL: hasDefaultACL(s.path),
 		isPartial:          make([]bool, fileCount),
 		directoryCreations: map[string]func() error{".": func() error { return nil }},
+		isLocal:            isOnLocalFileSystem(directory),
 		defersSyncs:        fileCount >= minSyncfsFileCount && hasReliableSyncfs(directory),
 	}
 	tree.earlySyncs.SetLimit(1)

@@ -171,18 +171,26 @@ var syncFileSystem = func(directory *os.File) error {
 // changeModificationTime is futimens(3). Unlike Root.Chtimes, it resolves no path, and takes a time after 2262.
 // The kernel clamps the time to the range of the file system.
 func changeModificationTime(_ *os.Root, _ string, file *os.File, modifiedAt time.Time) error {
+	err := setDescriptorTime(file.Fd(), modifiedAt)
+	if err != nil {
+		return &fs.PathError{Op: "futimens", Path: file.Name(), Err: err}
+	}
+	return nil
+}
+
+func setDescriptorTime(descriptor uintptr, modifiedAt time.Time) error {
 	timespec, err := unix.TimeToTimespec(modifiedAt)
 	if err != nil {
 		return err
 	}
 	times := [2]unix.Timespec{{Nsec: unix.UTIME_OMIT}, timespec}
 	for {
-		_, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, file.Fd(), 0, uintptr(unsafe.Pointer(&times)), 0, 0, 0)
+		_, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, descriptor, 0, uintptr(unsafe.Pointer(&times)), 0, 0, 0)
 		if errno == 0 {
 			return nil
 		}
 		if errno != unix.EINTR {
-			return &fs.PathError{Op: "futimens", Path: file.Name(), Err: errno}
+			return errno
 		}
 	}
 }
@@ -192,12 +200,16 @@ func changeModificationTime(_ *os.Root, _ string, file *os.File, modifiedAt time
 func openBeneath(
 	root *os.Root, directory *os.File, entryPath string, flags int, permissions fs.FileMode,
 ) (*os.File, error) {
-	descriptor, err := unix.Openat2(int(directory.Fd()), entryPath, &unix.OpenHow{
-		Flags: uint64(flags | unix.O_CLOEXEC), Mode: uint64(permissions.Perm()),
-		Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS,
-	})
+	descriptor, err := openDescriptorBeneath(directory, entryPath, flags, permissions)
 	if err != nil {
 		return root.OpenFile(entryPath, flags, permissions)
 	}
 	return os.NewFile(uintptr(descriptor), root.Name()+"/"+entryPath), nil
+}
+
+func openDescriptorBeneath(directory *os.File, entryPath string, flags int, permissions fs.FileMode) (int, error) {
+	return unix.Openat2(int(directory.Fd()), entryPath, &unix.OpenHow{
+		Flags: uint64(flags | unix.O_CLOEXEC), Mode: uint64(permissions.Perm()),
+		Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS,
+	})
 }

@@ -55,3 +55,8 @@ func openBeneath(root *os.Root, _ *os.File, entryPath string, flags int, permiss
 
 // FindOpenFile finds the files of other processes only on Linux.
 func FindOpenFile(string, func(string) bool) string { return "" }
+
+// isOnLocalFileSystem is false, since only Linux has createSmallFile.
+func isOnLocalFileSystem(*os.File) bool { return false }
+
+func (*Tree) createSmallFile(string, Attributes, []byte) (isCreated bool, _ error) { return false, nil }

@@ -26,6 +26,8 @@ const (
 	// descriptorLimitPerSync leaves most descriptors to the connections: each sync needs up to two.
 	descriptorLimitPerSync             = 32
 	ownerPermissions       fs.FileMode = 0o700
+	// O_EXCL also detects two paths that the file system takes for one, such as "a" and "A".
+	creationFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 )
 
 // Attributes are what a file or a directory receives besides its content. The zero value keeps the defaults.
@@ -95,6 +97,8 @@ type Tree struct {
 	hasDefaultACL bool
 	// creationPermissions are the bits that the umask or the default ACL leaves to a new entry.
 	creationPermissions fs.FileMode
+	// isLocal means that the file system supports all attributes, and that no signal interrupts its system calls.
+	isLocal bool
 	// defersSyncs means that one sync of the file system follows, instead of one for each entry.
 	defersSyncs bool
 	// earlySyncs runs while files are written, with defersSyncs. unsyncedFileCount counts those since its last start.
@@ -158,6 +162,24 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 	return err
 }
 
+// WriteContent is WriteFile with the whole content of a file that is not partial.
+func (t *Tree) WriteContent(filePath string, content []byte) error {
+	index, isListed := t.layout.Files.FindFile(filePath)
+	if isListed && t.isPartial[index] {
+		return fmt.Errorf("file %q is partial, expected an absent one", filePath)
+	}
+	if isListed && t.isLocal {
+		isCreated, err := t.createSmallFile(filePath, t.layout.Files.GetAttributes(index), content)
+		if isCreated {
+			return err
+		}
+	}
+	return t.WriteFile(filePath, func(file *os.File, _ bool) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
 // startEarlySync follows the write of a file. It lets the device work during the transfer, and replaces no sync.
 func (t *Tree) startEarlySync() {
 	if t.unsyncedFileCount.Add(1) <= minSyncfsFileCount {
@@ -177,9 +199,7 @@ func (t *Tree) openFile(filePath string, attributes Attributes, isPartial bool) 
 	if isPartial {
 		return t.root.OpenFile(filePath, os.O_RDWR, 0)
 	}
-	// O_EXCL also detects two paths that the file system takes for one, such as "a" and "A".
-	permissions := attributes.getInitialPermissions(0o666)
-	return openBeneath(t.root, t.directory, filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
+	return openBeneath(t.root, t.directory, filePath, creationFlags, attributes.getInitialPermissions(0o666))
 }
 
 // createDirectory creates directoryPath and its parents, unless they exist.
@@ -228,15 +248,21 @@ func (t *Tree) setAttributes(entryPath string, file *os.File, attributes Attribu
 	if err != nil {
 		return err
 	}
-	// The bits come from the publisher, who must not grant others more than the umask does.
-	permissions := attributes.Permissions & (t.creationPermissions | ownerPermissions)
-	if t.hasDefaultACL {
-		permissions &= info.Mode().Perm()
-	}
+	permissions := t.selectPermissions(attributes, info.Mode().Perm())
 	if permissions == info.Mode().Perm() {
 		return nil
 	}
 	return ignoreFixedAttributes(file.Chmod(permissions | (info.Mode() & fs.ModeSetgid)))
+}
+
+// selectPermissions returns the final permissions of an entry that was created with createdPermissions.
+func (t *Tree) selectPermissions(attributes Attributes, createdPermissions fs.FileMode) fs.FileMode {
+	// The bits come from the publisher, who must not grant others more than the umask does.
+	permissions := attributes.Permissions & (t.creationPermissions | ownerPermissions)
+	if t.hasDefaultACL {
+		permissions &= createdPermissions
+	}
+	return permissions
 }
 
 // setModificationTime uses the open file on Linux, and entryPath on other systems.

@@ -188,12 +188,11 @@ func (d *download) downloadFile(
 	ctx context.Context, file *ManifestFile, batched batchedFile, addBytes func(int64),
 ) error {
 	key := joinKey(d.prefix, file.Path)
+	if batched.isMatched {
+		d.transferredCount.Add(1)
+		return objectio.WrapError("download", d.bucket, key, d.tree.WriteContent(file.GetLocalPath(), batched.content))
+	}
 	err := d.tree.WriteFile(file.GetLocalPath(), func(output *os.File, isPartial bool) error {
-		if batched.isMatched {
-			d.transferredCount.Add(1)
-			_, err := output.Write(batched.content)
-			return err
-		}
 		if isPartial {
 			err := d.resumeFile(ctx, key, *file, output, addBytes)
 			if !errors.Is(err, objectio.ErrVersionChanged) {

@@ -48,6 +48,10 @@ func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
 			substitution{"internal/base/localfile/staging.go", ", tree.earlySyncs.Wait())", ")"},
 			"./internal/base/localfile", "TestEarlySyncReplacesNoSyncAndLosesNoError",
 		},
+		"sync-of-small-file": {
+			substitution{"internal/base/localfile/tree_content_linux.go", "err = syncDescriptor(descriptor)", ""},
+			"./internal/base/localfile", "TestWriteContentReportsAFailedSyncOfTheWholeContent",
+		},
 		"end-of-page": {
 			substitution{objectsDirectory + "list_observed.go", "LastKey < page.LastKey", "LastKey > page.LastKey"},
 			"./client", "TestRunOfManyPagesIsVerifiedAndRemoved",
