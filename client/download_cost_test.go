@@ -95,3 +95,25 @@ func TestServersOfAStripeAreDialedTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestLeadersAreDialedDuringTheReadOfALargeManifest(t *testing.T) {
+	const metadataCount = 8
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount, options.Settings.ShardCount = metadataCount, 32
+	}
+	runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+		_, err := f.publishRun(writeUniformRun(t, 1000, 1), "run")
+		require.NoError(t, err)
+		f.delayReader()
+		store, recorder := f.newRecordedClient("reader", admin.Grant{Bucket: bucket, CanRead: true})
+		_, err = store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
+		require.NoError(t, err)
+		lookupCountsByTime := map[time.Time]int{}
+		for _, request := range recorder.takeRequests() {
+			if request.name == "LOOKUP_BATCH" {
+				lookupCountsByTime[request.sentAt]++
+			}
+		}
+		require.Equal(t, metadataCount, findMaxCount(lookupCountsByTime), "no lookup waits for a handshake")
+	})
+}

@@ -72,6 +72,10 @@ type batchLookup struct {
 	omittedIndexes []int
 }
 
+// PreconnectForLookups dials all leaders if keys in shardCount shards will need most of them. It does not block,
+// and must follow a successful request.
+func (c *Client) PreconnectForLookups(shardCount int) { c.router.PreconnectLeaders(shardCount) }
+
 // StatBatch is LookUpBatch without contents.
 func (c *Client) StatBatch(
 	ctx context.Context, bucket string, keys []string, detectsTombstones bool, visit func(index int, state KeyState),

@@ -173,7 +173,10 @@ func (x *segmentIndex) readSegments(reader *objectio.Reader, segments []manifest
 	})
 }
 
-// readManifestSelection is readManifestVersion followed by selectEntries.
+// manifestBytesPerShard is the size of the entries of a typical group of numbered siblings, which share a shard.
+const manifestBytesPerShard = 8 << 10
+
+// readManifestSelection is readManifestVersion followed by selectEntries, for a caller that then looks the files up.
 // If each glob of include has a fixed prefix, it reads only the segments of those prefixes.
 func (c *Client) readManifestSelection(
 	ctx context.Context, bucket, key string, options objectio.GetOptions, include, exclude globSet,
@@ -183,6 +186,9 @@ func (c *Client) readManifestSelection(
 		return RunInfo{}, err
 	}
 	defer reader.Close()
+	if len(include) == 0 {
+		c.objects.PreconnectForLookups(int(reader.Info().Size / manifestBytesPerShard))
+	}
 	selected, err := selectFromReader(reader, include, exclude)
 	return newRunInfo(selected, reader.Info()), objectio.WrapError("read", bucket, key, err)
 }
