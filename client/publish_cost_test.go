@@ -66,6 +66,7 @@ func TestRoundTripsOfAPublishWithAWriteGrant(t *testing.T) {
 		require.Equal(t, 3, cost.preparationRoundTripCount)
 		// The files and then the manifest are staged and committed.
 		require.Equal(t, 3+4, cost.roundTripCount)
+		require.Zero(t, countRequests(cost.requests, "FenceManifest", "FenceBatch"))
 	})
 }
 

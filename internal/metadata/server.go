@@ -320,6 +320,7 @@ func (s *Server) registerHandlers() {
 	rpc.HandleCancellable(server, protocol.Method_LIST_RUN_UPLOADS, rpc.AccessKey,
 		trackHandler(s, s.handleListRunUploads))
 	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
+	rpc.HandleCancellable(server, protocol.Method_READ_FENCES, rpc.AccessKey, trackHandler(s, s.handleReadFences))
 	rpc.HandleCancellable(server, protocol.Method_LOOKUP_BATCH, rpc.AccessKey, trackHandler(s, s.handleLookupBatch))
 	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))
 	rpc.Handle(server, protocol.Method_LIST_NONEMPTY_BUCKETS, rpc.AccessNode,

@@ -71,7 +71,8 @@ func refuseGroupMethod(method protocol.Method) error {
 	case protocol.Method_LOOKUP, protocol.Method_FORWARD_LOOKUPS, protocol.Method_LIST_OBJECTS,
 		protocol.Method_LIST_VERSIONS, protocol.Method_LIST_UPLOADS, protocol.Method_LIST_PARTS,
 		protocol.Method_GET_BUCKET_USAGE, protocol.Method_GET_OUTCOME, protocol.Method_GET_MAP,
-		protocol.Method_LOOKUP_BATCH, protocol.Method_LIST_MEMBERS, protocol.Method_LIST_RUN_UPLOADS:
+		protocol.Method_LOOKUP_BATCH, protocol.Method_LIST_MEMBERS, protocol.Method_LIST_RUN_UPLOADS,
+		protocol.Method_READ_FENCES:
 		return nil // The host refuses these per group; see ProbeReads.
 	default:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE,

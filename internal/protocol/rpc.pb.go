@@ -60,6 +60,7 @@ const (
 	Method_LIST_RUN_UPLOADS      Method = 195
 	Method_LIST_VERSIONS         Method = 125 // Takes ListObjectsRequest; returns ListObjectsResponse.
 	Method_LOOKUP_BATCH          Method = 180
+	Method_READ_FENCES           Method = 181 // From v0.6.0.
 	// Every metadata server.
 	Method_WATCH_MAP           Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES       Method = 41 // One-way; the payload is a multiraft batch.
@@ -150,6 +151,7 @@ var (
 		195: "LIST_RUN_UPLOADS",
 		125: "LIST_VERSIONS",
 		180: "LOOKUP_BATCH",
+		181: "READ_FENCES",
 		40:  "WATCH_MAP",
 		41:  "RAFT_MESSAGES",
 		42:  "RAFT_SNAPSHOT",
@@ -231,6 +233,7 @@ var (
 		"LIST_RUN_UPLOADS":      195,
 		"LIST_VERSIONS":         125,
 		"LOOKUP_BATCH":          180,
+		"READ_FENCES":           181,
 		"WATCH_MAP":             40,
 		"RAFT_MESSAGES":         41,
 		"RAFT_SNAPSHOT":         42,
@@ -1361,7 +1364,7 @@ const file_rpc_proto_rawDesc = "" +
 	"bucketName\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
 	"\toperation\x18\x04 \x01(\tR\toperation\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason*\x8d\f\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason*\x9f\f\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x0fREPORT_PROGRESS\x10\xfe\x01\x12\x10\n" +
@@ -1396,7 +1399,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\fLIST_MEMBERS\x10\xc2\x01\x12\x15\n" +
 	"\x10LIST_RUN_UPLOADS\x10\xc3\x01\x12\x11\n" +
 	"\rLIST_VERSIONS\x10}\x12\x11\n" +
-	"\fLOOKUP_BATCH\x10\xb4\x01\x12\r\n" +
+	"\fLOOKUP_BATCH\x10\xb4\x01\x12\x10\n" +
+	"\vREAD_FENCES\x10\xb5\x01\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +

@@ -341,20 +341,3 @@ func (c *Client) RenewBatch(
 	}
 	return isRenewed, nil
 }
-
-// FenceBatch proposes a FenceManifest for each of some distinct keys; see package runfence.
-func (c *Client) FenceBatch(
-	ctx context.Context, bucket string, members []*protocol.FenceMember,
-) ([]*protocol.FenceResult, error) {
-	buildCommand := func(batch []*protocol.FenceMember, _ *protocol.Write) *protocol.Command {
-		request := &protocol.FenceBatch{Members: batch}
-		return &protocol.Command{Operation: &protocol.Command_FenceBatch{FenceBatch: request}}
-	}
-	results, err := runBatches(ctx, c, "fence", bucket, members, buildCommand)
-	fences := make([]*protocol.FenceResult, len(results))
-	for index, result := range results {
-		err = cmp.Or(err, result.Err)
-		fences[index] = result.Fence
-	}
-	return fences, err
-}

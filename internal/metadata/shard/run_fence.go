@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -132,13 +134,29 @@ func (t *transaction) applyFenceManifest(request *protocol.FenceManifest) *proto
 	if hasIntent && !request.KeepsIntent {
 		t.releaseIntent(intent, request.HolderId)
 	}
-	current := t.getVersion(t.command.BucketId, t.command.Key).GetObject()
-	t.result.Fence = &protocol.FenceResult{
-		HasIntent: hasIntent && request.KeepsIntent, IsClaimIdle: t.isClaimIdle(intent),
+	t.result.Fence = newFenceResult(t.getVersion(t.command.BucketId, t.command.Key).GetObject())
+	t.result.Fence.HasIntent = hasIntent && request.KeepsIntent
+	t.result.Fence.IsClaimIdle = t.isClaimIdle(intent)
+	return nil
+}
+
+// newFenceResult describes a key without an intent. current is nil for an absent key.
+func newFenceResult(current *protocol.Object) *protocol.FenceResult {
+	return &protocol.FenceResult{
 		Version: current.GetVersion(), RenewalIndex: current.GetRenewalIndex(),
 		ModifiedUnixMs: current.GetModifiedUnixMs(),
 	}
-	return nil
+}
+
+// ReadFence returns the result of every FenceManifest of key, unless it sets HasIntent. It reads one snapshot,
+// since a commit replaces the intent by the manifest.
+func (s *Shard) ReadFence(db *pebble.DB, bucketID protocol.BucketID, key string) (*protocol.FenceResult, error) {
+	return runSnapshotQuery(s, db, func(r *reader) (*protocol.FenceResult, error) {
+		result := newFenceResult(r.getVersion(bucketID, key).GetObject())
+		result.HasIntent = r.getRow(r.makeIntentKey(bucketID, key), nil)
+		_, err := s.checkQueriedBucket(bucketID)
+		return result, err
+	})
 }
 
 func (t *transaction) applyRenewVersion(request *protocol.RenewVersion) *protocol.Error {
