@@ -5,8 +5,8 @@ import "sync"
 // The packs of a run differ in size, so a pool by size class would rarely reuse one. A command would then pay for the
 // first touch of as much memory as it transfers. The arena reuses released memory for any size.
 const (
-	minArenaBufferBytes, maxArenaBufferBytes = 128 << 10, slabBytes / 2
-	arenaUnitBytes                           = 32 << 10
+	minArenaBufferBytes, maxArenaBufferBytes = 32 << 10, slabBytes / 2
+	arenaUnitBytes                           = 16 << 10
 )
 
 // arena assigns the lowest free range of up to maxSlabCount slabs, which it keeps for good.
