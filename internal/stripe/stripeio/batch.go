@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
@@ -83,6 +84,10 @@ type batch struct {
 	tracker   *tracker
 	zones     *zoneMonitor
 	startedAt time.Time
+	// progressTime is the start of the timeout. It equals startedAt unless isPartOfJob.
+	progressTime time.Time
+	// lastQueuedAnswer is that of the Transfer.
+	lastQueuedAnswer *atomic.Pointer[queuedAnswer]
 	// deadline, unless zero, lets servers drop the requests that are still queued then.
 	deadline time.Time
 	// requestBytes is the payload size of each call.
@@ -110,8 +115,10 @@ type batch struct {
 func (b *batch) initialize(ctx context.Context, transfer *Transfer, tracker *tracker, callCount, requestBytes int) {
 	b.pool = transfer.router.Pool()
 	b.zones = transfer.zones
+	b.lastQueuedAnswer = &transfer.lastQueuedAnswer
 	b.tracker = tracker
 	b.startedAt = time.Now()
+	b.progressTime = b.startedAt
 	b.requestBytes = requestBytes
 	b.isPartOfJob = !admission.HasQueueBound(ctx)
 	b.hedgeDelay = b.getHedgeDelay(false)
@@ -162,6 +169,9 @@ func (b *batch) complete(completed *call, payload *buffer.Buffer, err error) {
 		return
 	}
 	completed.payload, completed.err, completed.latency = payload, err, time.Since(completed.startedAt)
+	if err == nil {
+		b.recordAnswer(completed.startedAt, completed.latency)
+	}
 	b.completed = append(b.completed, completed)
 	b.hasFailure = b.hasFailure || err != nil || completed.response.QueueLength > 0
 	if b.awaitedCount > 0 && (b.hasFailure || len(b.completed) >= b.awaitedCount) {
@@ -247,15 +257,6 @@ func (b *batch) getCheckDelay() time.Duration {
 		}
 	}
 	return delay
-}
-
-// checkDeadline returns an error once ctx has ended or, if it has no deadline, timeout has passed.
-func (b *batch) checkDeadline(ctx context.Context, timeout time.Duration) error {
-	_, hasDeadline := ctx.Deadline()
-	if !hasDeadline && time.Since(b.startedAt) >= timeout {
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "timed out after %s", timeout)
-	}
-	return context.Cause(ctx)
 }
 
 // recordSuccess reports the calls of a finished operation to the tracker.

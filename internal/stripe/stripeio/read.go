@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -48,6 +49,9 @@ type reading struct {
 	required, received protocol.FragmentSet
 	// These concern only the requests to a fragment's own disk. A redirect removes the fragment from started.
 	started, failed, redirected protocol.FragmentSet
+	// overloaded is the part of failed that was refused with OVERLOADED.
+	overloaded protocol.FragmentSet
+	retryCount int
 }
 
 // ReadFragments returns whole fragments, copied or decoded, and verified against
@@ -161,7 +165,10 @@ func (r *reading) run(ctx context.Context) error {
 		}
 		lost := r.failed &^ r.received
 		if r.required&lost != 0 && len(r.blocks)-lost.CountFragments() < dataCount {
-			return r.describeFailures()
+			if !r.isPartOfJob || (r.overloaded == 0) {
+				return r.describeFailures()
+			}
+			r.retryOverloadedReads(ctx)
 		}
 		err := r.checkDeadline(ctx, r.transfer.Timeout)
 		if err != nil {
@@ -173,6 +180,16 @@ func (r *reading) run(ctx context.Context) error {
 			r.recordCall(completed)
 		}
 	}
+}
+
+// retryOverloadedReads waits for a backoff or the end of ctx, and makes the refused fragments candidates again.
+func (r *reading) retryOverloadedReads(ctx context.Context) {
+	// The caller checks ctx.
+	_ = async.Sleep(ctx, async.ComputeBackoff(r.retryCount, minRetryDelay, maxRetryDelay))
+	r.retryCount++
+	r.started &^= r.overloaded
+	r.failed &^= r.overloaded
+	r.overloaded = 0
 }
 
 // getExpected returns the fragments that are received, or whose request is in flight and not hedged.
@@ -307,6 +324,8 @@ func (r *reading) recordCall(read *call) {
 	}
 	r.failed |= 1 << read.fragmentIndex
 	if protocol.GetCode(read.err) == protocol.Code_OVERLOADED {
+		r.overloaded |= 1 << read.fragmentIndex
+		r.recordOverload()
 		// The replacement displaces a hedge. It is sent even without budget, since each disk fails a read only once.
 		r.acquireBudget(1)
 	}
@@ -354,7 +373,9 @@ func (r *reading) describeFailures() error {
 		if errors.Is(read.err, rpc.ErrLocalResource) {
 			return read.err
 		}
-		if isRefusal(read.err) || protocol.GetCode(read.err) == protocol.Code_OVERLOADED {
+		// A job has repeated its refused reads.
+		isOverloaded := !r.isPartOfJob && (protocol.GetCode(read.err) == protocol.Code_OVERLOADED)
+		if isRefusal(read.err) || isOverloaded {
 			return fmt.Errorf("read fragment %s from disk %d: %w", read.fragmentID, read.diskID, read.err)
 		}
 		descriptions = append(

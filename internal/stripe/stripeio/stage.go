@@ -20,7 +20,7 @@ import (
 const (
 	minRetryDelay = 5 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
-	// maxRetryDuration bounds how long Stage waits for usable servers to appear.
+	// maxRetryDuration bounds how long Stage waits for usable servers to appear, from batch.progressTime.
 	maxRetryDuration = 10 * time.Second
 	// minRetryCount retries are made even if the first failure came after maxRetryDuration.
 	minRetryCount = 8
@@ -186,8 +186,9 @@ func (s *staging) recordCall(completed *call) {
 		if protocol.GetCode(completed.err) == protocol.Code_DISK_FULL {
 			s.avoidClassOf(completed.diskID)
 		}
-		if (protocol.GetCode(completed.err) == protocol.Code_OVERLOADED) && !s.isOverBudget {
-			s.isOverBudget = !s.acquireBudget(1)
+		if protocol.GetCode(completed.err) == protocol.Code_OVERLOADED {
+			s.recordOverload()
+			s.isOverBudget = s.isOverBudget || !s.acquireBudget(1)
 		}
 		isRefused := isRefusal(completed.err) || (protocol.GetCode(completed.err) == protocol.Code_ATTEMPT_EXPIRED)
 		if isRefused {
@@ -259,7 +260,7 @@ func (s *staging) configurePicker(picker *placement.Picker, avoidedZones []strin
 }
 
 func (s *staging) scheduleRetry(cause error) error {
-	if (s.retryCount >= minRetryCount) && (time.Since(s.startedAt) >= maxRetryDuration) {
+	if (s.retryCount >= minRetryCount) && (time.Since(s.progressTime) >= maxRetryDuration) {
 		return cause
 	}
 	s.retryAt = time.Now().Add(async.ComputeBackoff(s.retryCount, minRetryDelay, maxRetryDelay))

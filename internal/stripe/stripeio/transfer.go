@@ -43,6 +43,8 @@ type Transfer struct {
 	reportLimiter  *rate.Limiter
 	preconnectOnce sync.Once
 	hedgeCount     atomic.Int64
+	// lastQueuedAnswer may be nil.
+	lastQueuedAnswer atomic.Pointer[queuedAnswer]
 	// earlyReadCount counts the reads with avoidsHandshakes.
 	earlyReadCount atomic.Int64
 }

@@ -1,0 +1,84 @@
+package stripeio
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// transferStripes stages a stripe and reads stored at the same time, and returns both errors.
+func (f *fixture) transferStripes(ctx context.Context, stored *protocol.Stripe) (stageErr, readErr error) {
+	var staging errgroup.Group
+	staging.Go(func() error {
+		_, err := f.transfer.Stage(ctx, protocol.NewAttemptID(1, 1, time.Now()), make([]byte, smallSize))
+		return err
+	})
+	fragments, readErr := f.transfer.ReadFragments(ctx, stored, []int{0})
+	ReleaseAll(fragments)
+	return staging.Wait(), readErr
+}
+
+func TestJobWaitsForOverloadedServers(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		ctx := admission.WithoutQueueBound(f.t.Context())
+		stripe, _ := f.stageData(smallSize)
+		setFailures := func(err error) {
+			f.update(func() {
+				for index := range f.failures {
+					f.failures[index] = err
+				}
+			})
+		}
+		refusal := protocol.Errorf(protocol.Code_OVERLOADED, "injected")
+		setFailures(refusal)
+		time.AfterFunc(2*DefaultTimeout, func() { setFailures(nil) })
+		startTime := time.Now()
+		stageErr, readErr := f.transferStripes(ctx, stripe)
+		require.NoError(f.t, stageErr)
+		require.NoError(f.t, readErr)
+		require.Less(f.t, time.Since(startTime), 2*DefaultTimeout+2*maxRetryDelay)
+
+		setFailures(refusal)
+		stageErr, readErr = f.transferStripes(ctx, stripe)
+		require.ErrorContains(f.t, stageErr, "timed out after 5m0s")
+		require.ErrorContains(f.t, readErr, "timed out after 5m0s")
+	})
+}
+
+func TestJobWaitsWhileRequestsOfItsAgeAreAnswered(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		const operationCount = 12
+		ctx := admission.WithoutQueueBound(f.t.Context())
+		stripe, _ := f.stageData(smallSize)
+		// One FIFO queue serves a request every second.
+		var queueEndTime time.Time
+		f.update(func() {
+			queueEndTime = time.Now()
+			f.drawLatency = func(time.Duration) time.Duration {
+				queueEndTime = queueEndTime.Add(time.Second)
+				return time.Until(queueEndTime)
+			}
+		})
+		startTime := time.Now()
+		var operations errgroup.Group
+		for range operationCount {
+			operations.Go(func() error { return errors.Join(f.transferStripes(ctx, stripe)) })
+		}
+		require.NoError(f.t, operations.Wait())
+		require.Greater(f.t, time.Since(startTime), DefaultTimeout)
+
+		f.update(func() { f.drawLatency = func(time.Duration) time.Duration { return time.Hour } })
+		startTime = time.Now()
+		stageErr, readErr := f.transferStripes(ctx, stripe)
+		require.ErrorContains(f.t, stageErr, "timed out after 30s")
+		require.ErrorContains(f.t, readErr, "timed out after 30s")
+		require.Less(f.t, time.Since(startTime), DefaultTimeout+2*maxCheckInterval)
+	})
+}
