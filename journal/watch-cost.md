@@ -37,6 +37,9 @@ A request pauses only after a reply for which it has waited less than the interv
 After a pause, a request reads all commits since its position. With the files in the same log, that would be 15,000 comparisons a second for each watcher, and a burst of files could evict the position.
 So manifests have a log of their own. Its gain was not measured alone. A file's commit costs the waiting watchers of runs nothing now; before, it took one map lookup for each distinct length of their prefixes.
 
+On the fleet, with these changes and those of other commands, the watchers took 1,200 to 1,340 CPU seconds in a series of bursts instead of 2,500, including their start and idle time.
+A bucket's watchers had a median delay of 0.53 s in the burst of 640 runs, and the watchers of one prefix 0.03 s instead of 0.15 s. No watcher read a history.
+
 ## Why no lookup is needed
 
 The server already omitted a version that is not current in its replica, and the event has `is_run_commit`. The lookup only added a confirmation of leadership.
@@ -56,7 +59,9 @@ Without one, a deposed leader, or a new one that has not applied its log, could 
 |---|---|---|---|
 | An idle watcher, before | 7.4 | 23.6 | 997 |
 | With one processor, raw system calls, and an empty partial reply instead of a new request | 5.8 | 9.9 | 526 to 614 |
+| Also a blocking `poll` of the output instead of a timer, and polls of the map without pings | 4.5 | 2.6 | 281 |
 | A waiting download, before | 6.9 | 21.0 | 727 |
+| With those polls of the map | 3.1 | 6.4 | 266 |
 
 The rest of the watcher's packets are 1.8 replies a second, which detect a silent server, and the polls of the cluster map. A waiting download keeps its ping every 2 s:
 it has no connection on which the next leader could announce itself, so it would otherwise stay at a silent server for 30 s.

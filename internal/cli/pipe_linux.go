@@ -58,6 +58,14 @@ func writeWithoutBlocking(output io.Writer, data []byte) (writtenBytes int) {
 // isBrokenPipe reports whether output is a pipe without a reader.
 func isBrokenPipe(output io.Writer) bool { return pollOutput(output, 0, 0)&unix.POLLERR != 0 }
 
+// waitForOutputError spares an idle command a timer. It cannot be cancelled, so it returns at once unless output is
+// that of the process. It may also return without an error condition.
+func waitForOutputError(output io.Writer) {
+	if output == os.Stdout {
+		pollOutput(output, 0, time.Hour)
+	}
+}
+
 // isOutputFull reports whether a write to output may block.
 func isOutputFull(output io.Writer) bool { return pollOutput(output, unix.POLLOUT, 0) == 0 }
 

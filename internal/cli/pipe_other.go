@@ -10,6 +10,9 @@ import (
 // isBrokenPipe leaves the detection to the next write.
 func isBrokenPipe(io.Writer) bool { return false }
 
+// waitForOutputError returns at once.
+func waitForOutputError(io.Writer) {}
+
 // isOutputFull lets the next write block.
 func isOutputFull(io.Writer) bool { return false }
 

@@ -72,10 +72,10 @@ func (a *application) runWatch(
 	}
 	// A write to a pipe without a reader then fails with EPIPE instead of terminating the process.
 	signal.Ignore(syscall.SIGPIPE)
-	startCtx, cancelStart := a.cancelAtBrokenPipe(ctx)
-	watcher, err := a.startWatcher(startCtx, store, bucket, options)
-	cancelStart()
-	if (err != nil) && errors.Is(context.Cause(startCtx), syscall.EPIPE) {
+	pipeCtx, cancel := a.cancelAtBrokenPipe(ctx)
+	defer cancel()
+	watcher, err := a.startWatcher(pipeCtx, store, bucket, options)
+	if (err != nil) && errors.Is(context.Cause(pipeCtx), syscall.EPIPE) {
 		return nil
 	}
 	if err != nil {
@@ -87,7 +87,7 @@ func (a *application) runWatch(
 		return err
 	}
 	for ctx.Err() == nil {
-		objects, err := a.readNextObjects(ctx, watcher)
+		objects, err := readNextObjects(pipeCtx, watcher, options.CursorFile != "")
 		if err != nil {
 			return err
 		}
@@ -111,7 +111,7 @@ func (a *application) runWatch(
 			return err
 		}
 		// Otherwise `watch | head -n 1` would run until a second commit.
-		if isBrokenPipe(a.stdout) {
+		if isBrokenPipe(a.stdout) || errors.Is(context.Cause(pipeCtx), syscall.EPIPE) {
 			return nil
 		}
 	}
@@ -123,6 +123,7 @@ func (a *application) cancelAtBrokenPipe(parent context.Context) (context.Contex
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
 		for async.Sleep(ctx, pipeCheckInterval) == nil {
+			waitForOutputError(a.stdout)
 			if isBrokenPipe(a.stdout) {
 				cancel(syscall.EPIPE)
 			}
@@ -148,18 +149,16 @@ func (a *application) startWatcher(
 	}
 }
 
-// readNextObjects returns nothing, and succeeds, if ctx ends, idleSaveInterval passes or the output is closed first.
-func (a *application) readNextObjects(ctx context.Context, watcher *client.Watcher) ([]client.ObjectInfo, error) {
-	ctx, cancel := context.WithTimeout(ctx, idleSaveInterval)
-	defer cancel()
-	for (ctx.Err() == nil) && !isBrokenPipe(a.stdout) {
-		readCtx, cancelRead := context.WithTimeout(ctx, pipeCheckInterval)
-		objects, err := watcher.ReadObjects(readCtx)
-		isInterrupted := (err != nil) && (readCtx.Err() != nil)
-		cancelRead()
-		if !isInterrupted {
-			return objects, err
-		}
+// readNextObjects returns nothing, and succeeds, if ctx ends first or, with hasCursorFile, idleSaveInterval passes.
+func readNextObjects(ctx context.Context, watcher *client.Watcher, hasCursorFile bool) ([]client.ObjectInfo, error) {
+	if hasCursorFile {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, idleSaveInterval)
+		defer cancel()
 	}
-	return nil, nil
+	objects, err := watcher.ReadObjects(ctx)
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return objects, err
 }
