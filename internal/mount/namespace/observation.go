@@ -43,6 +43,8 @@ type observedKey[Value any] struct {
 	// lastStartTime is that of the latest load or refresh, and requestCount counts those in flight.
 	lastStartTime time.Time
 	requestCount  int
+	// latestDuration is that of the cache until a request for this key has succeeded. One server may be slow.
+	latestDuration time.Duration
 	// refreshCount refreshes are due. isEqual is set before the first.
 	refreshCount int
 	isEqual      func(a, b Value) bool
@@ -53,8 +55,6 @@ type observation[Value any] struct {
 	startTime, endTime time.Time
 	value              Value
 	err                error
-	// isSpeculative means that no call waited for the load at its start.
-	isSpeculative bool
 	// isOvertaken means that a refresh has confirmed the previous value during the load.
 	isOvertaken bool
 }
@@ -68,12 +68,15 @@ func (o *observation[Value]) satisfies(required freshness) bool {
 	return isLatelyAnswered || o.startTime.After(required.minStartTime)
 }
 
-// observe returns the result of a call of load that satisfies required, or the error of one that it has awaited.
+// observe returns the result of a call of load that satisfies required. After the failure of an older load, it waits
+// for another one until it has waited as long as that took, so each call in an outage gets one whole timeout.
 func (c *observationCache[Value]) observe(key string, required freshness, load func() (Value, error)) (Value, error) {
+	startTime := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	k := c.findOrAdd(key)
-	var own *observation[Value]
+	var own, failed *observation[Value]
+	var timeout <-chan time.Time
 	for !k.latest.satisfies(required) {
 		if k.loading == nil {
 			c.startLoad(key, k, load)
@@ -81,12 +84,20 @@ func (c *observationCache[Value]) observe(key string, required freshness, load f
 		}
 		awaited, changed := k.loading, k.changed
 		c.mutex.Unlock()
-		<-changed
-		c.mutex.Lock()
+		select {
+		case <-changed:
+			c.mutex.Lock()
+		case <-timeout:
+			c.mutex.Lock()
+			return failed.value, failed.err
+		}
 		// The clock need not have advanced before the start of the call's own load.
-		isOwnResult := (awaited == own) && (k.latest == own)
-		if isOwnResult || ((awaited.err != nil) && !awaited.isSpeculative) {
-			return awaited.value, awaited.err
+		if (awaited == own) && ((k.latest == own) || (own.err != nil)) {
+			return own.value, own.err
+		}
+		if awaited.err != nil {
+			failed = awaited
+			timeout = time.After(time.Until(startTime.Add(failed.endTime.Sub(failed.startTime))))
 		}
 		if !k.latest.satisfies(required) {
 			// The key may have been removed meanwhile.
@@ -103,7 +114,6 @@ func (c *observationCache[Value]) prefetch(key string, required freshness, load 
 	k := c.findOrAdd(key)
 	if (k.loading == nil) && !k.latest.satisfies(required) {
 		c.startLoad(key, k, load)
-		k.loading.isSpeculative = true
 	}
 }
 
@@ -114,7 +124,7 @@ func (c *observationCache[Value]) findOrAdd(key string) *observedKey[Value] {
 		if c.keys == nil {
 			c.keys = map[string]*observedKey[Value]{}
 		}
-		k = &observedKey[Value]{changed: make(chan struct{})}
+		k = &observedKey[Value]{changed: make(chan struct{}), latestDuration: c.latestDuration}
 		c.keys[key] = k
 	}
 	return k
@@ -146,7 +156,8 @@ func (c *observationCache[Value]) startRequest(
 		defer c.mutex.Unlock()
 		started.value, started.err, started.endTime = value, err, time.Now()
 		if err == nil {
-			c.latestDuration = started.endTime.Sub(started.startTime)
+			k.latestDuration = started.endTime.Sub(started.startTime)
+			c.latestDuration = k.latestDuration
 		}
 		k.requestCount--
 		finish(started)
@@ -160,7 +171,7 @@ func (c *observationCache[Value]) startRequest(
 // scheduleRemoval requires the mutex. It replaces the previous schedule of the key.
 func (c *observationCache[Value]) scheduleRemoval(key string, k *observedKey[Value]) {
 	// The second try of a lookup uses what the first has observed, a few requests earlier.
-	retention := maxSegmentAge + 4*c.latestDuration
+	retention := maxSegmentAge + 4*max(k.latestDuration, c.latestDuration)
 	if k.removalTimer != nil {
 		k.removalTimer.Reset(retention)
 		return

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
 // newLoader reads state at the start of a request that takes duration.
@@ -73,5 +75,23 @@ func TestRefreshesEndWithTheirReader(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.EqualValues(t, 1+maxConcurrentRequestCount, requestCount.Load())
 		require.Zero(t, countKeys(&cache))
+	})
+}
+
+func TestLateCallGetsAWholeTimeout(t *testing.T) {
+	const timeout, delay = 30 * time.Second, 25 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var cache observationCache[int64]
+		load := func() (int64, error) {
+			time.Sleep(timeout)
+			return 0, objectio.ErrUnavailable
+		}
+		cache.prefetch("", requirePresentState(), load)
+		time.Sleep(delay)
+		startTime := time.Now()
+		_, err := cache.observe("", requirePresentState(), load)
+		require.ErrorIs(t, err, objectio.ErrUnavailable)
+		require.Equal(t, timeout, time.Since(startTime))
+		time.Sleep(timeout)
 	})
 }

@@ -30,17 +30,20 @@ func (p refreshPlan[Value]) computeInterval(requestDuration time.Duration) time.
 func (c *observationCache[Value]) refreshAhead(key string, plan refreshPlan[Value]) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.latestDuration < minRefreshedDuration {
+	duration := c.latestDuration
+	if c.keys[key] != nil {
+		duration = c.keys[key].latestDuration
+	}
+	if duration < minRefreshedDuration {
 		return
 	}
 	k := c.findOrAdd(key)
 	if (k.latest == nil) && (k.loading == nil) {
 		c.startLoad(key, k, plan.load)
-		k.loading.isSpeculative = true
 		return
 	}
 	isScheduled := k.refreshCount > 0
-	usefulCount := int(time.Duration(plan.roundTripCount)*c.latestDuration/plan.computeInterval(c.latestDuration)) + 1
+	usefulCount := int(time.Duration(plan.roundTripCount)*duration/plan.computeInterval(duration)) + 1
 	k.refreshCount = min(k.refreshCount+plan.countPerUse, usefulCount, maxRefreshCount)
 	k.isEqual = plan.isEqual
 	if !isScheduled {
@@ -50,7 +53,7 @@ func (c *observationCache[Value]) refreshAhead(key string, plan refreshPlan[Valu
 
 // continueRefreshes requires the mutex. It is scheduled again for as long as refreshCount is positive.
 func (c *observationCache[Value]) continueRefreshes(key string, k *observedKey[Value], plan refreshPlan[Value]) {
-	interval := plan.computeInterval(c.latestDuration)
+	interval := plan.computeInterval(k.latestDuration)
 	switch {
 	case k.requestCount >= maxConcurrentRequestCount:
 		k.refreshCount = 0

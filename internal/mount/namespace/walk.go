@@ -56,8 +56,10 @@ type walk struct {
 	consumedBytes  int64
 	fetchStartedAt time.Time
 	// isCached means that the file before latest was closed without a read.
-	isCached  bool
-	idleTimer *time.Timer
+	isCached bool
+	// isFetching means that idleTimer last found a file ahead that had not arrived.
+	isFetching bool
+	idleTimer  *time.Timer
 }
 
 // fileQueue holds one use of each of its files, which are in the order of their manifest.
@@ -269,7 +271,14 @@ func (t *walkTable) selectWalk(file *File) *walk {
 	added.idleTimer = time.AfterFunc(walkIdleTimeout, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.removeWalk(added)
+		// On a slow link, the reader may be waiting for a fetch, or may just have received it.
+		wasFetching := added.isFetching
+		added.isFetching = slices.ContainsFunc(added.ahead.files, func(file *File) bool { return !isClosed(file.done) })
+		if wasFetching || added.isFetching {
+			added.idleTimer.Reset(walkIdleTimeout)
+		} else {
+			t.removeWalk(added)
+		}
 	})
 	t.walks = append(t.walks, added)
 	return added

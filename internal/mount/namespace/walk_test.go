@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,25 @@ func TestWalksShareOneMemoryLimit(t *testing.T) {
 		}
 		require.LessOrEqual(t, totalBytes, int64(maxTotalWalkBytes))
 	}
+}
+
+func TestWalkOutlastsASlowFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Namespace{}
+		fetched, _ := n.acquireFile(Entry{})
+		countFiles := func() int {
+			n.files.mutex.Lock()
+			defer n.files.mutex.Unlock()
+			return len(n.files.files)
+		}
+		n.walks.mutex.Lock()
+		n.walks.selectWalk(&File{}).ahead.appendFile(fetched)
+		n.walks.mutex.Unlock()
+		time.Sleep(3*walkIdleTimeout - time.Second)
+		close(fetched.done)
+		time.Sleep(walkIdleTimeout / 2)
+		require.Equal(t, 1, countFiles())
+		time.Sleep(walkIdleTimeout)
+		require.Zero(t, countFiles())
+	})
 }
