@@ -52,38 +52,65 @@ func (r *StoredRun) OpenFile(ctx context.Context, file ManifestFile) (*objectio.
 	return reader, objectio.WrapError("open", r.manifest.Bucket, key, err)
 }
 
-// ReadSmallFiles calls visit once for each of files, concurrently, and returns afterwards. content is a copy of the
-// listed bytes, which are those of info. It is nil for a file that is left to OpenFile, such as a large one.
-func (r *StoredRun) ReadSmallFiles(
-	ctx context.Context, files []ManifestFile, visit func(index int, info objectio.ObjectInfo, content []byte),
+// SmallFileLookup locates some files of a run, for reads within the read lease.
+type SmallFileLookup struct {
+	client *Client
+	files  []ManifestFile
+	// done is closed once states is set. It holds zero values after a failure, and for the large files.
+	done   chan struct{}
+	states []objectio.KeyState
+}
+
+// StartSmallFileLookup does not wait, and keeps files.
+func (r *StoredRun) StartSmallFileLookup(ctx context.Context, files []ManifestFile) *SmallFileLookup {
+	l := &SmallFileLookup{client: r.client, files: files, done: make(chan struct{})}
+	go func() {
+		defer close(l.done)
+		var keys []string
+		var indexes []int
+		for index := range files {
+			if isSmallFile(&files[index]) {
+				keys = append(keys, getManifestDirectory(r.manifest.Key)+files[index].Path)
+				indexes = append(indexes, index)
+			}
+		}
+		l.states = make([]objectio.KeyState, len(files))
+		saveState := func(index int, state objectio.KeyState) { l.states[indexes[index]] = state }
+		options := objectio.LookupBatchOptions{LocatesContent: true}
+		err := r.client.objects.LookUpBatch(ctx, r.manifest.Bucket, keys, options, saveState)
+		if err != nil {
+			clear(l.states)
+		}
+	}()
+	return l
+}
+
+// ReadFiles calls visit once for each of the indexes of the lookup's files, concurrently, and returns afterwards.
+// content is a copy of the listed bytes, which are those of info. It is nil for a file that is left to OpenFile.
+func (l *SmallFileLookup) ReadFiles(
+	ctx context.Context, indexes []int, visit func(index int, info objectio.ObjectInfo, content []byte),
 ) {
-	keys := make([]string, len(files))
-	for index, file := range files {
-		keys[index] = getManifestDirectory(r.manifest.Key) + file.Path
-	}
-	states := make([]objectio.KeyState, len(files))
-	options := objectio.LookupBatchOptions{LocatesContent: true}
-	saveState := func(index int, state objectio.KeyState) { states[index] = state }
-	err := r.client.objects.LookUpBatch(ctx, r.manifest.Bucket, keys, options, saveState)
+	<-l.done
 	var readableIndexes []int
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for index, state := range states {
-		if (err == nil) && state.IsReadableInBatch() && (MatchFile(state.Info, files[index]) == FileMatches) {
+	for _, index := range indexes {
+		state := &l.states[index]
+		if state.IsReadableInBatch() && (MatchFile(state.Info, l.files[index]) == FileMatches) {
 			readableIndexes = append(readableIndexes, index)
 		} else {
-			calls.Go(func() { visit(index, objectio.ObjectInfo{}, nil) })
+			visit(index, objectio.ObjectInfo{}, nil)
 		}
 	}
-	for _, read := range objectio.PlanBatchReads(states, readableIndexes) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, read := range objectio.PlanBatchReads(l.states, readableIndexes) {
 		calls.Go(func() {
 			// ReadBatch returns only the errors of this function.
-			_ = r.client.objects.ReadBatch(ctx, read, func(index int, content []byte, isRead bool) error {
+			_ = l.client.objects.ReadBatch(ctx, read, func(index int, content []byte, isRead bool) error {
 				var copied []byte
 				if isRead {
 					copied = append([]byte{}, content...)
 				}
-				visit(index, states[index].Info, copied)
+				visit(index, l.states[index].Info, copied)
 				return nil
 			})
 		})

@@ -233,3 +233,22 @@ func TestUnfinishedPublishTakesFewRoundTrips(t *testing.T) {
 		require.LessOrEqual(t, countRoundTrips(func() { f.requireAbsent("42") }), 9)
 	})
 }
+
+func TestWalkWaitsTwiceForTheMetadataServers(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.connectReader()
+		paths := f.publishDirectories("42", 200, 100)
+		var entries []Entry
+		for _, path := range paths {
+			entries = append(entries, f.requireEntry("42/"+path))
+		}
+		f.requireReadable(entries[0])
+		f.requireReadable(entries[1])
+		f.setRoundTripTime(roundTripTime)
+		require.LessOrEqual(t, countRoundTrips(func() {
+			for _, entry := range entries[2:] {
+				f.requireReadable(entry)
+			}
+		}), 3, "one round trip opens the third file")
+	})
+}

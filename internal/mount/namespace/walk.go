@@ -6,9 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/curlew-genomics/cpstore/internal/client/objectio"
-	"github.com/curlew-genomics/cpstore/internal/client/runs"
 )
 
 const (
@@ -55,6 +52,8 @@ type walk struct {
 	// consumedBytes were read since fetchStartedAt, which is zero before the first fetch.
 	consumedBytes  int64
 	fetchStartedAt time.Time
+	// lookups locate consecutive ranges of files, from the latest batch on.
+	lookups []walkLookup
 	// isCached means that the file before latest was closed without a read.
 	isCached bool
 	// isFetching means that idleTimer last found a file ahead that had not arrived.
@@ -175,14 +174,7 @@ func (n *Namespace) advanceWalk(file *File) {
 		w.fetchStartedAt = time.Now()
 	}
 	shareBytes := table.enforceShares()
-	added := n.extendWalk(w, t, shareBytes)
-	if w.isCached {
-		for _, next := range added {
-			go func() { next.finishOpen(n.openReader(next.entry)) }()
-		}
-	} else if len(added) > 0 {
-		go n.fetchAhead(t, added)
-	}
+	n.fetchAhead(w, t, n.extendWalk(w, t, shareBytes))
 }
 
 // extendWalk requires walkTable.mutex. It returns the files that the caller must open.
@@ -212,32 +204,6 @@ func (n *Namespace) extendWalk(w *walk, t *tree, shareBytes int64) (added []*Fil
 		}
 	}
 	return added
-}
-
-// fetchAhead reads the small files whole, and opens the large ones.
-func (n *Namespace) fetchAhead(t *tree, files []*File) {
-	listedFiles := make([]runs.ManifestFile, len(files))
-	for index, file := range files {
-		listedFiles[index] = t.manifest.Files[file.entry.fileIndex]
-	}
-	t.run.ReadSmallFiles(n.ctx, listedFiles, func(index int, info objectio.ObjectInfo, content []byte) {
-		file := files[index]
-		switch {
-		case content != nil:
-			file.info = info
-			file.content = content
-			close(file.done)
-		case file.entry.Size < objectio.MaxMemberBytes:
-			// A failed batch must not become thousands of requests.
-			file.finishOpen(nil, errNotFetched)
-		default:
-			reader, err := n.openReader(file.entry)
-			if err == nil {
-				objectio.StartReadAhead(reader, getAheadBytes(file))
-			}
-			file.finishOpen(reader, err)
-		}
-	})
 }
 
 // enforceShares requires the mutex. It returns the bytes that each walk may hold, and releases the files beyond them.

@@ -24,7 +24,7 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 		"multipart-content": makeRule("internal/client/runs/run_open.go", "(err != nil) || isListedBy",
 			"true || isListedBy", "TestFileWithOtherContentThanTheManifestFails"),
 		"batched-content": makeRule("internal/client/runs/run_open.go",
-			" && (MatchFile(state.Info, files[index]) == FileMatches)", "", "TestWalkFetchesEachFileOnceAndAhead"),
+			" && (MatchFile(state.Info, l.files[index]) == FileMatches)", "", "TestWalkFetchesEachFileOnceAndAhead"),
 		"failed-read-ahead": {
 			substitution{"internal/client/objectio/extent_reader.go", " || (x.isDone() && (x.err != nil))", ""},
 			"./client", "TestFailedReadAheadIsRepeated",
