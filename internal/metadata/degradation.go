@@ -32,6 +32,7 @@ const (
 	busyOutlierCheckCount = 60
 	// A server is also an outlier while its steal time is at least minOutlierStealPercent, and outlierStealFactor times
 	// that of its median peer. Unlike a queue, that does not move with the leaderships, so busy peers do not matter.
+	// It starts a degradation only together with minOutlierDelay, since a server with spare capacity absorbs it.
 	minOutlierStealPercent = 30
 	outlierStealFactor     = 2
 	// At most one in serversPerDegradedServer of a server and its peers becomes degraded: the others take its load.
@@ -82,7 +83,7 @@ func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *
 	d.delay = computeLowerMedian(persistentDelays)
 	hasReports := 2*len(peerDelays) > len(links)
 	isDelayed := hasReports && (d.delay > max(minOutlierDelay, outlierDelayFactor*peerDelays[len(peerDelays)/2]))
-	isStarved := hasReports &&
+	isStarved := hasReports && (d.isDegraded || (d.delay > minOutlierDelay)) &&
 		(d.stealPercent >= max(minOutlierStealPercent, outlierStealFactor*computeLowerMedian(peerStealPercents)))
 	hasLocalCause := isStarved || d.isRefusingReads
 	if isDelayed || hasLocalCause {

@@ -33,6 +33,12 @@ func TestServerWithStealTimeLeadsNothingBesideBusyPeers(t *testing.T) {
 				stealSharesByName.Store(servers[index].Config.Name, share)
 			}
 		}
+		setStealShares(0.5, 0, 0)
+		time.Sleep(5 * time.Second)
+		require.Empty(t, f.listDegradedNodes(), "steal time without a delay")
+		setStealShares(0)
+		time.Sleep(3 * time.Second)
+
 		for _, server := range servers {
 			f.setRaftDelay(server, 12*time.Millisecond)
 		}

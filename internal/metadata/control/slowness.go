@@ -20,8 +20,12 @@ const (
 	// period doubles if it becomes slow again within maxRecoveryPeriod.
 	minRecoveryPeriod = 30 * time.Second
 	maxRecoveryPeriod = 32 * time.Minute
+	// A delay that ends within loadDelayDuration of the mark was probably caused by the server's leaderships, and
+	// would return with them. Its recovery period is at least loadRecoveryPeriod.
+	loadDelayDuration  = 15 * time.Second
+	loadRecoveryPeriod = 4 * time.Minute
 	// At most one server, or one in serversPerSlowServer, is marked slow, since the others take its load.
-	serversPerSlowServer = 8
+	serversPerSlowServer = 4
 )
 
 // slownessRecord is the control leader's memory of one metadata server.
@@ -31,6 +35,10 @@ type slownessRecord struct {
 	// delayedAt is when the score was last above 1 or unknown, and markedAt when the map last had Node.is_slow.
 	delayedAt, markedAt time.Time
 	isMarked            bool
+	// markStartTime is when the map's present or last mark was first observed.
+	markStartTime time.Time
+	// hasObservedDelay is false for a mark that an earlier control leader has set, whose start is unknown.
+	hasObservedDelay bool
 }
 
 // slownessTracker finds the metadata servers that are persistently slower than the others.
@@ -93,6 +101,8 @@ func computeMedianDelay(observed *observation) time.Duration {
 
 func (r *slownessRecord) addSample(isMarked, isDelayed bool, maxScore int, now time.Time) (isSlow bool) {
 	if isMarked && !r.isMarked {
+		r.markStartTime = now
+		r.hasObservedDelay = r.score >= slowScore
 		r.recoveryPeriod = min(2*r.recoveryPeriod, maxRecoveryPeriod)
 		if now.Sub(r.markedAt) > maxRecoveryPeriod {
 			r.recoveryPeriod = minRecoveryPeriod
@@ -111,7 +121,11 @@ func (r *slownessRecord) addSample(isMarked, isDelayed bool, maxScore int, now t
 	if r.score > 1 {
 		r.delayedAt = now
 	}
-	return r.score == maxScore || (isMarked && now.Sub(r.delayedAt) < r.recoveryPeriod)
+	recoveryPeriod := r.recoveryPeriod
+	if r.hasObservedDelay && (r.delayedAt.Sub(r.markStartTime) < loadDelayDuration) {
+		recoveryPeriod = max(recoveryPeriod, loadRecoveryPeriod)
+	}
+	return r.score == maxScore || (isMarked && now.Sub(r.delayedAt) < recoveryPeriod)
 }
 
 // markSlowNodes keeps the marks of slowNodeIDs, and adds as many as the limit allows.

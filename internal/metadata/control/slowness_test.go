@@ -38,10 +38,13 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 	require.Empty(t, reportDelays(time.Minute, 1, 1, 1, 1, 1))
 	for _, recoveryPeriod := range []time.Duration{minRecoveryPeriod, 2 * minRecoveryPeriod, 4 * minRecoveryPeriod} {
 		require.Equal(t, []protocol.NodeID{1}, reportDelays(10*time.Second, 150, 1, 1, 1, 1))
+		require.Equal(t, []protocol.NodeID{1}, reportDelays(loadDelayDuration, 150, 1, 1, 1, 1))
 		require.Equal(t, []protocol.NodeID{1}, reportDelays(recoveryPeriod, 1, 1, 1, 1, 1))
 		require.Empty(t, reportDelays(10*time.Second, 1, 1, 1, 1, 1))
 	}
 	require.Len(t, reportDelays(time.Minute, 1, 150, 150, 1, 1), 1, "the limit of slow servers")
 	require.Empty(t, reportDelays(time.Hour, 1, 1, 1, 1, 1))
 	require.Equal(t, []protocol.NodeID{1}, reportDelays(15*time.Second, 400, 30, 30, 30, 30), "a lasting delay")
+	require.NotEmpty(t, reportDelays(loadRecoveryPeriod, 1, 1, 1, 1, 1), "the delay has ended with the leaderships")
+	require.Empty(t, reportDelays(10*time.Second, 1, 1, 1, 1, 1))
 }
