@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"cmp"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -38,6 +40,8 @@ func ReadProcessorTimes() ProcessorTimes {
 type stealMeter struct {
 	// readTimes may be nil.
 	readTimes func() ProcessorTimes
+	// sampleCount, unless 0, is less than stealSampleCount and replaces it.
+	sampleCount int
 	// samples is a ring buffer, in which nextIndex is the oldest. A sample that is missing has the zero value.
 	samples    [stealSampleCount]ProcessorTimes
 	nextIndex  int
@@ -52,7 +56,7 @@ func (m *stealMeter) measureStealPercent(now time.Time) uint32 {
 	}
 	oldest, latest := m.samples[m.nextIndex], m.readTimes()
 	m.samples[m.nextIndex] = latest
-	m.nextIndex = (m.nextIndex + 1) % stealSampleCount
+	m.nextIndex = (m.nextIndex + 1) % cmp.Or(m.sampleCount, stealSampleCount)
 	m.sampleTime = now
 	m.percent = 0
 	if (oldest.TotalSeconds > 0) && (latest.TotalSeconds > oldest.TotalSeconds) {
@@ -60,4 +64,16 @@ func (m *stealMeter) measureStealPercent(now time.Time) uint32 {
 		m.percent = uint32(100 * min(max(share, 0), 1))
 	}
 	return m.percent
+}
+
+// NewHeartbeatStealMeter returns a function that measures the steal percentage over its last two calls, which are one
+// heartbeat apart. It is safe for concurrent use. readTimes may be nil.
+func NewHeartbeatStealMeter(readTimes func() ProcessorTimes) func() uint32 {
+	var mutex sync.Mutex
+	meter := &stealMeter{readTimes: readTimes, sampleCount: 2}
+	return func() uint32 {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return meter.measureStealPercent(time.Now())
+	}
 }

@@ -18,7 +18,8 @@ func (n *Node) startStorage() error {
 		Node: n.config.ToProto(), Disks: listDiskConfigs(n.config.Server),
 		FS: n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
 		WallClock: n.clock.ReadTime, Logger: n.environment.Logger, Registerer: n.registry,
-		MaxCachedFileCount: n.getDescriptorShares().cachedFileCount,
+		MaxCachedFileCount:  n.getDescriptorShares().cachedFileCount,
+		MeasureStealPercent: metadata.NewHeartbeatStealMeter(n.environment.ReadProcessorTimes),
 	})
 	if err != nil {
 		return err

@@ -733,7 +733,10 @@ type Node struct {
 	// Gateways: the endpoint for presigned URLs.
 	PublicUrl string `protobuf:"bytes,85,opt,name=public_url,json=publicUrl,proto3" json:"public_url,omitempty"`
 	// From Revision3: a lower bound on how long control leaders have observed its present silence.
-	OutageMs      uint64 `protobuf:"varint,90,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	OutageMs uint64 `protobuf:"varint,90,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	// Storage servers, from Revision5: the recent share of the processor time that the machine's host has withheld, or
+	// 0 if that is small. A hint for placement and reads.
+	StealPercent  uint32 `protobuf:"varint,800,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +935,13 @@ func (x *Node) GetPublicUrl() string {
 func (x *Node) GetOutageMs() uint64 {
 	if x != nil {
 		return x.OutageMs
+	}
+	return 0
+}
+
+func (x *Node) GetStealPercent() uint32 {
+	if x != nil {
+		return x.StealPercent
 	}
 	return 0
 }
@@ -2720,7 +2730,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"zone_epoch\x18\xbc\x05 \x01(\x04R\tzoneEpoch\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\rR\brevision\x122\n" +
 	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\x12#\n" +
-	"\robject_layout\x18\x11 \x01(\rR\fobjectLayout\"\xd8\x05\n" +
+	"\robject_layout\x18\x11 \x01(\rR\fobjectLayout\"\xfe\x05\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2750,7 +2760,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"drainEpoch\x12\x1d\n" +
 	"\n" +
 	"public_url\x18U \x01(\tR\tpublicUrl\x12\x1b\n" +
-	"\toutage_ms\x18Z \x01(\x04R\boutageMs\"\xf8\x04\n" +
+	"\toutage_ms\x18Z \x01(\x04R\boutageMs\x12$\n" +
+	"\rsteal_percent\x18\xa0\x06 \x01(\rR\fstealPercent\"\xf8\x04\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +

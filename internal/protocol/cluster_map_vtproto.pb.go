@@ -197,6 +197,7 @@ func (m *Node) CloneVT() *Node {
 	r.DrainEpoch = m.DrainEpoch
 	r.PublicUrl = m.PublicUrl
 	r.OutageMs = m.OutageMs
+	r.StealPercent = m.StealPercent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1066,6 +1067,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Zone != that.Zone {
+		return false
+	}
+	if this.StealPercent != that.StealPercent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2363,6 +2367,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StealPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StealPercent))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Zone) > 0 {
 		i -= len(m.Zone)
@@ -4429,6 +4440,9 @@ func (m *Node) SizeVT() (n int) {
 	l = len(m.Zone)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StealPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StealPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6864,6 +6878,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Zone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StealPercent", wireType)
+			}
+			m.StealPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StealPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

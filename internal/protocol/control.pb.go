@@ -366,8 +366,10 @@ type HeartbeatRequest struct {
 	MapEpoch uint64 `protobuf:"varint,141,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// Metadata servers: the log of reads fails or is blocked, so reads of audited buckets are refused.
 	IsReadLogFailing bool `protobuf:"varint,142,opt,name=is_read_log_failing,json=isReadLogFailing,proto3" json:"is_read_log_failing,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Storage servers: the machine's steal time in the last 2 s; see Node.steal_percent.
+	StealPercent  uint32 `protobuf:"varint,143,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -531,6 +533,13 @@ func (x *HeartbeatRequest) GetIsReadLogFailing() bool {
 		return x.IsReadLogFailing
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetStealPercent() uint32 {
+	if x != nil {
+		return x.StealPercent
+	}
+	return 0
 }
 
 // MetadataSpace describes the file system of a metadata server's directory.
@@ -2875,7 +2884,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x90\x06\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb6\x06\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -2899,7 +2908,8 @@ const file_control_proto_rawDesc = "" +
 	"diskHangMs\x12(\n" +
 	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\x12\x1c\n" +
 	"\tmap_epoch\x18\x8d\x01 \x01(\x04R\bmapEpoch\x12.\n" +
-	"\x13is_read_log_failing\x18\x8e\x01 \x01(\bR\x10isReadLogFailing\"\xb0\x01\n" +
+	"\x13is_read_log_failing\x18\x8e\x01 \x01(\bR\x10isReadLogFailing\x12$\n" +
+	"\rsteal_percent\x18\x8f\x01 \x01(\rR\fstealPercent\"\xb0\x01\n" +
 	"\rMetadataSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +

@@ -131,6 +131,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.WitnessFailure = m.WitnessFailure
 	r.MapEpoch = m.MapEpoch
 	r.IsReadLogFailing = m.IsReadLogFailing
+	r.StealPercent = m.StealPercent
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -1094,6 +1095,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.IsReadLogFailing != that.IsReadLogFailing {
+		return false
+	}
+	if this.StealPercent != that.StealPercent {
 		return false
 	}
 	if this.Zone != that.Zone {
@@ -2435,6 +2439,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.StealPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StealPercent))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.IsReadLogFailing {
 		i--
@@ -4939,6 +4950,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.IsReadLogFailing {
 		n += 3
 	}
+	if m.StealPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StealPercent))
+	}
 	l = len(m.Zone)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6808,6 +6822,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReadLogFailing = bool(v != 0)
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StealPercent", wireType)
+			}
+			m.StealPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StealPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)

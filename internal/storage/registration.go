@@ -207,6 +207,9 @@ func (r *registrar) waitForChange(ctx context.Context, knownEpoch uint64) {
 }
 
 func (s *Server) fillHeartbeat(heartbeat *protocol.HeartbeatRequest) {
+	if s.options.MeasureStealPercent != nil {
+		heartbeat.StealPercent = s.options.MeasureStealPercent()
+	}
 	for _, slot := range s.getSlots() {
 		d, err := slot.getUsableDisk()
 		if errors.Is(err, errDrained) {

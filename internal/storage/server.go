@@ -44,6 +44,8 @@ type Options struct {
 	Agent     *agent.Agent
 	// MaxCachedFileCount, unless 0, is divided equally among Disks. A disk that is added later gets as much as those.
 	MaxCachedFileCount int
+	// MeasureStealPercent, unless nil, supplies HeartbeatRequest.steal_percent.
+	MeasureStealPercent func() uint32
 	// WallClock schedules scrubs across restarts. It defaults to time.Now.
 	WallClock  func() time.Time
 	Logger     *slog.Logger

@@ -23,6 +23,8 @@ const (
 	// Each of these exceeds the sum of the lower penalties.
 	fullZonePenalty = protocol.MaxStripeFragments + 1
 	fullDiskPenalty = 2 * fullZonePenalty
+	// skipsPerSteal exceeds 1, since a server's steal time falls with its load.
+	skipsPerSteal, maxSkippedShare = 1.25, 0.75
 )
 
 // Picker chooses disks at random, in proportion to their free space. It is
@@ -243,7 +245,6 @@ func (p *Picker) drawCandidate(
 	if len(p.candidates) == 0 {
 		return nil, math.MaxInt
 	}
-	totalWeight := p.cumulativeWeights[len(p.candidates)-1]
 	rackLimit := int(p.view.Settings().MaxFragmentsPerRack)
 	zoneLimit := p.GetZoneLimit(fragmentCount)
 	var fallback *candidate
@@ -255,15 +256,15 @@ func (p *Picker) drawCandidate(
 		if (tryIndex == maxDrawCount) && (drawCount == maxDrawCount) && (fallbackPenalty < fullZonePenalty) {
 			break
 		}
+		isSkipped := false
 		if tryIndex < drawCount {
-			fraction := float64(random.Uint64()>>11) / (1 << 53)
-			index, _ = slices.BinarySearch(p.cumulativeWeights, fraction*totalWeight)
+			index, isSkipped = p.drawIndex(random.Uint64())
 		} else {
 			index = (index + 1) % len(p.candidates)
 		}
 		candidate := &p.candidates[index]
 		rackCount, isMachineUsed := countNeighbors(usedNodes, candidate.node)
-		if isMachineUsed || (rackLimit > 0 && rackCount >= rackLimit) ||
+		if isSkipped || isMachineUsed || (rackLimit > 0 && rackCount >= rackLimit) ||
 			slices.Contains(p.avoidedZones, candidate.node.Zone) {
 			continue
 		}
@@ -289,6 +290,16 @@ func (p *Picker) drawCandidate(
 		fallbackPenalty = penalty
 	}
 	return fallback, fallbackPenalty
+}
+
+// drawIndex selects a candidate by its weight. It skips a server with steal time in proportion to that, since a run
+// waits for its slowest server. A lower weight would instead change the disks of every Subset.
+func (p *Picker) drawIndex(randomBits uint64) (index int, isSkipped bool) {
+	const skipBitCount = 11
+	fraction := float64(randomBits>>skipBitCount) / (1 << (64 - skipBitCount))
+	index, _ = slices.BinarySearch(p.cumulativeWeights, fraction*p.cumulativeWeights[len(p.candidates)-1])
+	skippedShare := min(skipsPerSteal*float64(p.candidates[index].node.StealPercent)/100, maxSkippedShare)
+	return index, float64(randomBits%(1<<skipBitCount)) < skippedShare*(1<<skipBitCount)
 }
 
 // countNeighbors returns how many of usedNodes share node's rack, and whether one shares its machine.

@@ -53,3 +53,30 @@ func TestRotatingSubsetWeighsFreeSpace(t *testing.T) {
 	}
 	require.InDelta(t, 0.2, float64(fullerCount)/(pickCount*fragmentCount), 0.03)
 }
+
+func TestStealTimeLowersAShareAndKeepsTheOtherDisksOfASubset(t *testing.T) {
+	const nodeCount, starvedCount, pickCount = 100, 10, 20_000
+	picker := NewPicker(clustermap.New(newMap(nodeCount, 1, 1)))
+	clusterMap := newMap(nodeCount, 1, 1)
+	for _, node := range clusterMap.Nodes[:starvedCount] {
+		node.StealPercent = 40
+	}
+	starvedPicker := NewPicker(clustermap.New(clusterMap))
+	starvedPickCount := 0
+	for range pickCount {
+		subset := NewSubset()
+		earlierDiskIDs, err := picker.PreferSubset(subset).Pick(1, nil, nil)
+		require.NoError(t, err)
+		diskIDs, err := starvedPicker.PreferSubset(subset).Pick(1, nil, nil)
+		require.NoError(t, err)
+		if earlierDiskIDs[0] > starvedCount {
+			require.Equal(t, earlierDiskIDs, diskIDs)
+		}
+		if diskIDs[0] <= starvedCount {
+			starvedPickCount++
+		}
+	}
+	require.InDelta(t, 5.0/95, float64(starvedPickCount)/pickCount, 0.012)
+	_, err := starvedPicker.Pick(nodeCount, nil, nil)
+	require.NoError(t, err, "a stripe that needs every server")
+}

@@ -90,6 +90,7 @@ func (d *draft) plan(observed *observation) {
 	if observed.isSpaceUpdateDue {
 		d.updateOldestSpaces(observed)
 	}
+	d.recordStealTimes(observed)
 	d.markSlowNodes(observed.slowNodeIDs, len(candidates))
 	candidates = slices.DeleteFunc(candidates, func(node *protocol.Node) bool {
 		return observed.nodes[node.Id].heartbeat.MetadataSpace.IsFull()

@@ -6,7 +6,7 @@ import "github.com/curlew-genomics/cpstore/internal/cluster/placement"
 // shortest queues. A busy hard disk answers the first request with its queue length. See journal/disk-classes.md.
 
 // hardDiskCost exceeds the other parts of a source's cost together.
-const hardDiskCost = 8
+const hardDiskCost = 12
 
 func (r *reading) isOnHardDisk(fragmentIndex int) bool {
 	return r.isTiered && r.view.Disk(r.stripe.DiskIds[fragmentIndex]).GetClass() == placement.HardDisk

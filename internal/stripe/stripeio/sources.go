@@ -21,6 +21,12 @@ const (
 // handshakeCost ranks a connected server before a similar one that is not.
 const handshakeCost = 1
 
+// From minAvoidedStealPercent, a server's delay outweighs a handshake and the decoding.
+const (
+	minAvoidedStealPercent = 30
+	stealCost              = 4
+)
+
 var extentHashSeed = maphash.MakeSeed()
 
 // copyCounts is a direct-mapped table of the extents that servers have reported as hot.
@@ -112,8 +118,20 @@ func (r *reading) getDiskHealth(diskID protocol.DiskID) health {
 // acceptsParity reports whether any k fragments cost the same requests as the required ones. For a bulk read that
 // counts only if it is hot, since decoding costs CPU time in proportion to its size.
 func (r *reading) acceptsParity() bool {
-	needsAllData := r.required.CountFragments() == int(r.stripe.DataFragmentCount)
-	return r.isSpread && needsAllData && (r.stripe.Size <= bulkBytes || r.copyCount > 1)
+	return r.isSpread && r.needsAllData() && (r.stripe.Size <= bulkBytes || r.copyCount > 1)
+}
+
+func (r *reading) needsAllData() bool {
+	return r.required.CountFragments() == int(r.stripe.DataFragmentCount)
+}
+
+// computeStealCost is 0 if parity would take more requests, and for a hot extent, whose reads must spread.
+func (r *reading) computeStealCost(fragmentIndex int) float64 {
+	isStarved := r.view.NodeByDisk(r.stripe.DiskIds[fragmentIndex]).GetStealPercent() >= minAvoidedStealPercent
+	if isStarved && r.needsAllData() && (r.copyCount <= 1) {
+		return stealCost
+	}
+	return 0
 }
 
 // appendUsualSources fills an empty slice with the disks of the required fragments, for the first requests of a read
@@ -132,7 +150,7 @@ func (r *reading) appendUsualSources(sources []source) []source {
 		if !isHealthy || r.isOnHardDisk(index) || !r.tracker.hasUsualLatency(r.view.Disk(diskID).NodeId) {
 			return sources[:0]
 		}
-		if r.acceptsParity() && (r.computeHandshakeCost(index) > 0) {
+		if (r.computeStealCost(index) > 0) || (r.acceptsParity() && (r.computeHandshakeCost(index) > 0)) {
 			return sources[:0]
 		}
 		sources = append(sources, source{fragmentIndex: index})
@@ -149,6 +167,7 @@ func (r *reading) appendSources(sources []source, candidates protocol.FragmentSe
 			continue
 		}
 		added := r.chooseSource(index)
+		added.cost += r.computeStealCost(index)
 		nodeID := cmp.Or(added.cacheNode.GetId(), r.view.Disk(diskID).GetNodeId())
 		switch {
 		case acceptsParity:
