@@ -74,8 +74,9 @@ func TestRoundTripsOfAPublishWithACreateGrant(t *testing.T) {
 	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
 		cost := f.measurePublish(admin.Grant{Bucket: bucket, CanRead: true, CanCreate: true})
 		require.Equal(t, 3, cost.preparationRoundTripCount)
-		// The files also become members, which are checked and finally discarded.
-		require.Equal(t, 3+7, cost.roundTripCount)
+		// The files also become members, which are checked and then committed.
+		require.Equal(t, 3+6, cost.roundTripCount)
+		require.Zero(t, countRequests(cost.requests, "AbortRunUpload"))
 		require.LessOrEqual(t, countRequests(cost.requests, "LOOKUP_BATCH"), 3, "one for each metadata server")
 	})
 }

@@ -124,6 +124,7 @@ func (x *StagePack) GetPack() *CommitPack {
 
 // CommitMembers is a CommitPack without content. Each key takes that of its member, which must have the size and the
 // checksum of the object or, if it is an upload, the parts of the PackMember. Otherwise the key's result is NOT_FOUND.
+// From Revision5 the commit of the last member closes the run upload, and returns its run_upload_id.
 type CommitMembers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pack          *CommitPack            `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`

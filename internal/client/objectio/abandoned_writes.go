@@ -50,7 +50,7 @@ func (w abandonedWrite) resolveOutcome(ctx context.Context) (mustReport bool) {
 		if err != nil {
 			return true
 		}
-		for index, result := range results {
+		for index, result := range results.GetMemberResults() {
 			isCommitted := result.Outcome.GetKind() == protocol.OutcomeKind_OUTCOME_KIND_COMMITTED
 			mustReport = mustReport || (result.Error != nil) || (isCommitted && w.addsManifest(request.Keys[index]))
 		}

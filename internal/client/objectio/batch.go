@@ -38,6 +38,8 @@ type MemberResult struct {
 	Err     error
 	// Fence is set by FenceBatch.
 	Fence *protocol.FenceResult
+	// runUploadID is that of the whole batch's CommandResult.
+	runUploadID uint64
 }
 
 // batchBudget counts the members of a batch against the limits of a request. Its zero value is an empty batch.
@@ -208,10 +210,11 @@ func (c *Client) proposeBatch(
 		}
 		return nil, failure
 	}
-	results := make([]MemberResult, len(encoded))
-	for index, member := range encoded {
+	results := make([]MemberResult, len(encoded.MemberResults))
+	for index, member := range encoded.MemberResults {
 		t.Key = command.GetMemberKey(index)
 		results[index] = c.convertMemberResult(ctx, operation, t, write, member)
+		results[index].runUploadID = encoded.RunUploadId
 	}
 	return results, nil
 }
@@ -239,7 +242,7 @@ func (c *Client) convertMemberResult(
 // sendBatch sends a batch of one member as that member's command, which every revision has.
 func (c *Client) sendBatch(
 	ctx context.Context, t Target, command *protocol.Command, undecided error,
-) ([]*protocol.MemberResult, error) {
+) (*protocol.CommandResult, error) {
 	commits := c.getLeaderResource(t, admission.Commits)
 	memberCount := command.CountMembers()
 	slots := c.getMemberSlots(commits.Address)
@@ -266,21 +269,25 @@ func (c *Client) sendBatch(
 	}
 	result, err := c.ProposeCommand(ctx, t, command, undecided)
 	endBatchStep(step, err)
+	newSingleResult := func(member *protocol.MemberResult) *protocol.CommandResult {
+		return &protocol.CommandResult{MemberResults: []*protocol.MemberResult{member}}
+	}
 	switch {
 	case isSingle && errors.Is(err, ErrNotFound):
-		return []*protocol.MemberResult{{Error: protocol.Errorf(protocol.Code_NOT_FOUND, "the key is absent")}}, nil
+		refusal := protocol.Errorf(protocol.Code_NOT_FOUND, "the key is absent")
+		return newSingleResult(&protocol.MemberResult{Error: refusal}), nil
 	case isSingle && errors.Is(err, ErrPreconditionFailed):
 		refusal := protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the key has another version")
-		return []*protocol.MemberResult{{Error: refusal}}, nil
+		return newSingleResult(&protocol.MemberResult{Error: refusal}), nil
 	case err != nil:
 		return nil, err
 	case isSingle:
-		return []*protocol.MemberResult{protocol.NewMemberResult(result)}, nil
+		return newSingleResult(protocol.NewMemberResult(result)), nil
 	case len(result.MemberResults) != memberCount:
 		return nil, fmt.Errorf("%w: the reply has %d results for %d members",
 			undecided, len(result.MemberResults), memberCount)
 	}
-	return result.MemberResults, nil
+	return result, nil
 }
 
 // getMemberSlots returns the semaphore of maxServerMemberCount for an address, which is empty for an unknown leader.

@@ -97,7 +97,8 @@ func (r *fenceRead) readGroup(ctx context.Context, indexes []int) error {
 		}
 		results := response.Results
 		if len(results) != len(request.Members) {
-			return nil, fmt.Errorf("a metadata server returned %d fences for %d keys", len(results), len(request.Members))
+			return nil, fmt.Errorf("a metadata server returned %d fences for %d keys",
+				len(results), len(request.Members))
 		}
 		for _, shardID := range shardIDs {
 			for _, index := range indexesByShard[shardID] {

@@ -158,6 +158,15 @@ func (u *RunUpload) recordID(shardID protocol.ShardID, runUploadID uint64) {
 	u.ids[shardID] = max(u.ids[shardID], runUploadID)
 }
 
+// recordClosing keeps the ID of a later run upload, which a renewal may have created.
+func (u *RunUpload) recordClosing(shardID protocol.ShardID, runUploadID uint64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.ids[shardID] <= runUploadID {
+		u.ids[shardID] = 0
+	}
+}
+
 func (u *RunUpload) listUsedShards() (shardIDs []protocol.ShardID) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

@@ -102,6 +102,9 @@ func (u *RunUpload) CommitMembers(ctx context.Context, commits []MemberCommit) (
 		if (result.Err == nil) || errors.Is(result.Err, ErrNotFound) {
 			u.forgetMember(commits[index].Key)
 		}
+		if result.runUploadID != 0 {
+			u.recordClosing(u.getShardID(commits[index].Key), result.runUploadID)
+		}
 	}
 	return results, err
 }

@@ -265,18 +265,38 @@ func (t *transaction) applyStagePack(pack *protocol.CommitPack) *protocol.Error 
 
 // applyCommitMembers commits each key with the content of its member.
 func (t *transaction) applyCommitMembers(pack *protocol.CommitPack) *protocol.Error {
-	runUploadID := t.findRunUpload().GetId()
+	runUpload := t.findRunUpload()
+	runUploadID := runUpload.GetId()
 	t.openMemberCursor(func(key string) rowKey { return t.makeMemberKey(runUploadID, key) })
 	t.detectNewKeys()
+	lastCommittedKey := ""
 	for index, named := range pack.Members {
 		result := t.applyMember(index, func() *protocol.Error {
 			return t.commitMember(t.getMember(runUploadID, named.Key), named.Parts)
 		})
 		if result.Outcome.GetVersion() == t.index {
 			t.deleteRow(t.makeMemberKey(runUploadID, named.Key))
+			lastCommittedKey = named.Key
 		}
 	}
+	isClosable := (lastCommittedKey != "") && (runUpload != nil) && (t.getRevision() >= protocol.Revision5)
+	if isClosable && !t.hasMembers(runUploadID, lastCommittedKey) {
+		// That spares the publisher an AbortRunUpload, and leaves nothing to release.
+		t.deleteRow(t.makeRunUploadKey(t.command.BucketId, runUpload.Name))
+		t.result.RunUploadId = runUploadID
+	}
 	return t.findBatchError()
+}
+
+// hasMembers searches from firstKey first, since the deleted rows of earlier commits precede that.
+func (r *reader) hasMembers(runUploadID uint64, firstKey string) bool {
+	rows, middle := r.makeMemberKey(runUploadID, ""), r.makeMemberKey(runUploadID, firstKey)
+	for _, bounds := range [][2]rowKey{{middle, rows.computeEnd()}, {rows, middle}} {
+		for range r.scanRange(bounds[0], bounds[1]) {
+			return true
+		}
+	}
+	return false
 }
 
 // commitMember applies the command's Commit, which has no content, with that of member. member may be nil.

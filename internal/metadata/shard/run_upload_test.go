@@ -102,6 +102,23 @@ func TestMembersAreInvisibleUntilCommittedAndThenOutliveTheirRunUpload(t *testin
 	r.requireNoLeak()
 }
 
+func TestCommitOfTheLastMemberClosesTheRunUpload(t *testing.T) {
+	r := newReplica(t)
+	stripe := r.stageMembers("run/a", "run/b", "run/c")
+	runUploadID := r.renewRunUpload()
+	require.Zero(t, r.requireSuccess(r.newCommitMembers("run/b")).RunUploadId, "members on both sides")
+	require.Zero(t, r.requireSuccess(r.newCommitMembers("run/c")).RunUploadId, "an earlier member")
+	require.Equal(t, runUploadID, r.requireSuccess(r.newCommitMembers("run/a")).RunUploadId)
+	require.Greater(t, r.renewRunUpload(), runUploadID)
+
+	r.advanceTime(pastLeaseMs)
+	r.requireVerdict(verdictKeep, stripe)
+	for _, key := range []string{"run/a", "run/b", "run/c"} {
+		r.requireOutcome(kindCommitted, r.newDelete(key))
+	}
+	r.requireNoLeak()
+}
+
 func TestCommitOfMembersNamesTheirContent(t *testing.T) {
 	r := newReplica(t)
 	firstStripe := r.stageMembers("run/a")
