@@ -80,3 +80,29 @@ func TestRoundTripsOfAPublishWithACreateGrant(t *testing.T) {
 		require.LessOrEqual(t, countRequests(cost.requests, "LOOKUP_BATCH"), 3, "one for each metadata server")
 	})
 }
+
+func TestMarkerInterruptsTheListingsOfAllShards(t *testing.T) {
+	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
+		store, recorder := f.newRecordedClient("publisher", admin.Grant{Bucket: bucket, CanRead: true, CanCreate: true})
+		_, err := store.Stat(f.ctx, bucket, "absent")
+		require.ErrorIs(t, err, client.ErrNotFound)
+		for _, node := range f.ListNodes("") {
+			f.Network.SetDelay("publisher", node.Config.Name, publishRoundTrip)
+		}
+		directory := writeRun(t, newTwoFileRun())
+		p := f.startPublisher(store, bucket, directory, client.PublishOptions{})
+		time.Sleep(publishRoundTrip / 4)
+		writeMarker(t, directory)
+		f.requirePublished(p, bucket, directory)
+		require.Zero(t, countRequests(recorder.takeRequests(), "RenewRunUpload"), "LoadAllMembers has begun")
+	})
+}
+
+func TestPublishOfAFinalDirectoryDiscardsEarlierMembers(t *testing.T) {
+	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
+		f.stageEmptyMembers("run/", []string{"run/a", "run/b", "run/c", "run/d", "run/e"})
+		directory := writeRun(t, newTwoFileRun())
+		writeMarker(t, directory)
+		f.requirePublished(f.startPublisher(f.store, bucket, directory, client.PublishOptions{}), bucket, directory)
+	})
+}

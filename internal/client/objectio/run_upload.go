@@ -1,6 +1,7 @@
 package objectio
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -276,9 +277,20 @@ func (u *RunUpload) DropMembers(ctx context.Context, isKept func(key string) boo
 	})
 }
 
-// Abort discards the members that are not committed.
+// Abort discards the members that are not committed, in the shards that u has used or listed.
 func (u *RunUpload) Abort(ctx context.Context) error {
 	return u.client.abortRunUpload(ctx, u.target, "", u.listUsedShards())
+}
+
+// AbortInAllShards is Abort, and then finds those of an earlier process in the other shards. It ends the use of u.
+func (u *RunUpload) AbortInAllShards(ctx context.Context) error {
+	err := u.Abort(ctx)
+	if err != nil {
+		return err
+	}
+	clear(u.ids)
+	err = u.loadShards(ctx, ListShardIDs(uint32(len(u.ids))))
+	return cmp.Or(u.Abort(ctx), err)
 }
 
 func (c *Client) abortRunUpload(ctx context.Context, t Target, ownerKeyID string, shardIDs []protocol.ShardID) error {

@@ -88,13 +88,17 @@ func (m *markerMonitor) stopMonitor() {
 }
 
 func (m *markerMonitor) pollMarker(isRecursive bool) {
+	var previousDuration time.Duration
 	for delay := markerPollInterval; async.Sleep(m.waitContext, delay) == nil; {
 		startTime := time.Now()
 		if !isRecursive {
 			_ = m.checkDirectory() // It keeps a final error, and the next scan reports any other.
 		}
 		m.searchOnce(isRecursive)
-		delay = max(markerPollInterval, markerIdleFactor*time.Since(startTime))
+		// One stall of the process must not delay the next search tenfold.
+		duration := time.Since(startTime)
+		delay = max(markerPollInterval, markerIdleFactor*min(duration, previousDuration))
+		previousDuration = duration
 	}
 }
 

@@ -56,7 +56,12 @@ func (p *publication) closeStager(ctx context.Context, isPublished bool) {
 	if isPublished {
 		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
 		defer cancel()
-		_ = p.stager.upload.Abort(ctx) // After a failure, multipart_timeout discards it.
+		abort := p.stager.upload.Abort
+		if p.options.Until != "" {
+			// The directory may have lost files that an earlier call has staged.
+			abort = p.stager.upload.AbortInAllShards
+		}
+		_ = abort(ctx) // After a failure, multipart_timeout discards it.
 	}
 }
 

@@ -193,15 +193,11 @@ func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
 		return f.commitScan(ctx)
 	}
 	err := f.marker.checkDirectory()
-	hasSeenMarker := f.marker.hasSeenMarker()
-	if (err == nil) && !hasSeenMarker {
-		err = f.checkPrefix(ctx)
-	}
 	if err == nil {
 		err = f.openRunUpload(ctx)
 	}
-	if (err == nil) && !hasSeenMarker {
-		err = f.stageUntilMarker(ctx)
+	if (err == nil) && !f.marker.hasSeenMarker() {
+		err = f.followDirectory(ctx)
 	}
 	if err == nil {
 		err = f.scanFinalDirectory(ctx)
@@ -218,17 +214,31 @@ func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
 	return f.publishScan(ctx)
 }
 
-// openRunUpload sets f.stager, and finds the members of an earlier process.
+// openRunUpload sets f.stager.
 func (f *follower) openRunUpload(ctx context.Context) error {
-	if f.stager == nil {
-		upload, err := f.client.objects.OpenRunUpload(ctx, f.bucket, joinKey(f.prefix, ""))
-		if err != nil {
-			return err
-		}
+	if f.stager != nil {
+		return nil
+	}
+	upload, err := f.client.objects.OpenRunUpload(ctx, f.bucket, joinKey(f.prefix, ""))
+	if err == nil {
 		f.startStager(ctx, upload)
 		f.local.getEarlierState = f.stager.getState
 	}
-	return f.stager.upload.LoadAllMembers(ctx)
+	return err
+}
+
+// followDirectory is stageUntilMarker, after it has found the objects and the members of an earlier process.
+// That needs every shard, and the publish of a final directory only those of its files. So the marker interrupts it.
+func (f *follower) followDirectory(ctx context.Context) error {
+	waitContext := f.marker.waitContext
+	err := f.checkPrefix(waitContext)
+	if err == nil {
+		err = f.stager.upload.LoadAllMembers(waitContext)
+	}
+	if (err != nil) && ((waitContext.Err() == nil) || (ctx.Err() != nil)) {
+		return err
+	}
+	return f.stageUntilMarker(ctx)
 }
 
 // checkPrefix fails if the prefix can accept no new run, and otherwise sets storedPaths.
