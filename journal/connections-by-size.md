@@ -55,6 +55,25 @@ The picker and the subset placed the stripes of the fleet's burst, 640 runs on 4
 | A client polls the map at connected servers, and pings only after the poll is overdue | An idle client has 2 connections instead of one more every 3 s, and one round trip in 3 s instead of two. It leaves a silent server after 3.8 s instead of 2.3. Every 20th poll may go to any server, in case both are cut off. Nodes poll as before. |
 | `publish`, `download` and `rm --recursive` use one processor while the machine has more runnable threads than cores, unless the run is large | `small`: 85 ms of CPU time instead of 99 to publish, and 80 instead of 83 to download, as medians of 25 alternating runs. |
 
+## Storage machines with steal time
+
+With fewer handshakes, the slowest storage machine set the pace of a burst on the fleet. With 44% steal time it received as many fragments as the others, and its writes waited 311 ms instead of 17.
+
+| Option | Decision |
+|---|---|
+| A client leaves a machine after one late write | Not built. A run of 62 MB draws 41 servers on 48 machines, so it meets each about once, and sends most of a server's 2 MiB before the first answer. |
+| Dial spare servers, and use the fastest | Not built. It adds handshakes, whose duration on a saturated client says little. |
+| Heartbeats report the write queue's delay | Not built. It would cover physical machines too. But it vanishes once the load has moved, is absent between bursts, and is high on every hard disk. |
+| Heartbeats report the steal time | **Kept.** In two bursts of publishes, each of the 14 machines with under 7% idle time had 16 to 46% steal time, where the median was about 11. The worst ones had about 20% before the burst. |
+
+The picker skips a drawn server with a probability of 1.25 times its recorded steal time, at most 0.75. A lower weight would have shifted every client's subset. A read of a whole stripe takes parity instead of a server with 30% or more.
+Both are preferences: no rule of placement or verification changes, and a stripe that needs such a server gets it.
+
+The map changes at most once a second, and only if some server's steal time rises by 15 points, or falls at one of the updates of free space. Without steal time it never does.
+A disk that is avoided for long fills more slowly, until its free space raises its weight.
+
+**The gain on the fleet is not measured here.** In one simulated download of 1,000 files in packs of 1.2 MB, only 16% of the bytes were read as whole stripes, since a joined read ends at 1 MiB.
+
 ## Failed or rejected
 
 | Idea | Result |
