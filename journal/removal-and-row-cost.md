@@ -43,16 +43,17 @@ No change alters a result or a written byte, so none needs a revision, and repli
 The time that the shared messages save was within the noise of their benchmarks. On the fleet, the reads of members had been 3.5% of the servers' CPU time, and those of tombstones 1.5%.
 
 All together, with `cpstore dev`, 3 metadata servers, 256 shards and `read_lease = "20s"`, on tmpfs. A burst is 80 runs with 150,000 files, 20 at a time, half of them with a create grant.
-Both builds ran at once, on a machine with a load average of 80 to 230 on 32 cores. The figures are CPU seconds of the three servers, before and after.
+Both builds ran at once, on a machine with a load average of 60 to 230 on 32 cores. The figures are CPU seconds of the three servers, before and after.
 
 | Bucket, and objects before the first burst | Publish | Download | Remove | Publish again | The next 20 s | Sum |
 |---|---|---|---|---|---|---|
 | Sibling groups, 900,000 | 24.6; 25.9 | 3.9; 2.9 | 15.0; 11.8 | 21.9; 16.4 | 18.6; 11.6 | 84; 69 |
 | Sibling groups, 300,000 | 23.0; 19.1 | 4.3; 3.8 | 14.4; 11.8 | 29.1; 20.2 | 19.5; 16.3 | 90; 71 |
 | A hash of each key, 300,000 | 48.7; 39.3 | 7.1; 5.2 | 38.2; 22.6 | 52.3; 66.7 | 12.2; 10.3 | 159; 144 |
+| The same again | 42.0; 35.3 | 6.1; 4.5 | 24.1; 20.2 | 48.6; 37.3 | 15.5; 14.7 | 136; 112 |
 
 Two phases were worse. The first had twice the compactions of its counterpart. The second began earlier and lasted 41 s instead of 31, so it had more of the reclamation and of the
-state comparisons; that explains only a part of it.
+state comparisons; that explains only a part of it, and it did not recur.
 
 ## Safety
 

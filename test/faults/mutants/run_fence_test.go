@@ -37,20 +37,18 @@ var runFenceMutants = map[string]substitution{
 	"renewal-condition": {shardFencePath, "if (condition.IfRenewalIndex != nil) &&", "if false &&"},
 	"version-condition": {"internal/client/objectio/private.go", "IfVersion: object.Version, renewalIndex",
 		"renewalIndex"},
+	// The renewals of the files are observed after the fences.
 	"listing-before-fence": {
-		runsDirectory + "delete_prefix.go", "return d.client.objects.FenceBatch(ctx, d.bucket, members)", `
-		fences := make([]*protocol.FenceResult, len(keys))
-		for index, member := range members {
-			var err error
-			fences[index] = &protocol.FenceResult{}
-			if _, isFenced := d.ignoredVersions.LoadOrStore("fenced "+member.Key, true); !isFenced {
-				fences[index], err = d.client.proposeFence(ctx, d.bucket, member.Key, member.Fence)
+		runsDirectory + "delete_prefix.go", "released, err := deleter.ReleaseFiles(ctx, objects)", `
+		released, err := deleter.ReleaseFiles(ctx, objects)
+		page, _ := d.client.objects.ListObserved(ctx, d.bucket, d.prefix, "")
+		for _, listed := range page.Objects {
+			for index := range released {
+				if released[index].Key == listed.Key {
+					released[index].RenewalIndex = listed.RenewalIndex
+				}
 			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		return fences, nil`,
+		}`,
 	},
 	"nested-fence-first": {deleterPath, "range slices.Backward(fenceRounds) {", "range fenceRounds {"},
 	"outer-manifest-first": {
