@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
@@ -21,6 +22,16 @@ func configureProcessorCount(nodeConfig config.Node) {
 	isExempt := (nodeConfig.Role == config.RoleGateway) || (os.Getenv("GOMAXPROCS") != "")
 	if !isExempt && (runtime.GOMAXPROCS(0) < minProcessorCount) {
 		runtime.GOMAXPROCS(minProcessorCount)
+	}
+}
+
+// storageArenaLimits holds the fragments that a storage server queues during a burst. It excludes the frequent buffers
+// of socket reads and of single blocks. See journal/download-cost.md.
+var storageArenaLimits = buffer.ArenaLimits{MinBufferBytes: 68 << 10, TotalBytes: 32 << 20}
+
+func configureBuffers(nodeConfig config.Node) {
+	if nodeConfig.Role == config.RoleStorage {
+		buffer.EnableArena(storageArenaLimits)
 	}
 }
 

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"math"
 	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
@@ -32,4 +34,16 @@ func TestEnvironmentDisablesGatewayHeapReserve(t *testing.T) {
 	assert.Equal(t, gatewayHeapReserveBytes, getHeapReserveBytes("", ""))
 	assert.Zero(t, getHeapReserveBytes("200", ""))
 	assert.Zero(t, getHeapReserveBytes("", "200MiB"))
+}
+
+func TestStorageServerTakesBuffersFromTheArena(t *testing.T) {
+	var nodeConfig config.Node
+	nodeConfig.Role = config.RoleStorage
+	configureBuffers(nodeConfig)
+	t.Cleanup(func() { buffer.EnableArena(buffer.ArenaLimits{MinBufferBytes: math.MaxInt}) })
+	// No size class has this capacity.
+	const capacity = 1<<20 + 16<<10
+	reused := buffer.Get(capacity)
+	defer reused.Release()
+	assert.Equal(t, capacity, cap(reused.Bytes))
 }

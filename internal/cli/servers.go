@@ -51,6 +51,7 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 				return newUsageError("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, name)
 			}
 			configureProcessorCount(nodeConfig)
+			configureBuffers(nodeConfig)
 			heapReserve := configureGarbageCollector(nodeConfig)
 			defer runtime.KeepAlive(heapReserve)
 			// Without a handler, a write to a standard error whose reader has exited would end the server.

@@ -1,16 +1,32 @@
 package buffer
 
-import "sync"
-
-// The packs of a run differ in size, so a pool by size class would rarely reuse one. A command would then pay for the
-// first touch of as much memory as it transfers. The arena reuses released memory for any size.
-const (
-	minArenaBufferBytes, maxArenaBufferBytes = 32 << 10, slabBytes / 2
-	arenaUnitBytes                           = 16 << 10
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
 )
 
-// arena assigns the lowest free range of up to maxSlabCount slabs, which it keeps for good.
+// Packs and their fragments differ in size, so a pool by size class would rarely reuse one. A process would then pay
+// for the first touch of as much memory as it transfers. The arena reuses released memory for any size.
+const (
+	maxArenaBufferBytes = slabBytes / 2
+	arenaUnitBytes      = 16 << 10
+	slabBytes           = 8 << 20
+)
+
+// ArenaLimits selects the buffers that come from the arena.
+type ArenaLimits struct {
+	// MinBufferBytes is positive. Smaller buffers stay in the pools, which need no mutex.
+	MinBufferBytes int
+	// TotalBytes bounds the memory, which the process never frees.
+	TotalBytes int
+}
+
+// arena assigns the lowest free range of its slabs.
 type arena struct {
+	// limits is nil while the arena is disabled.
+	limits atomic.Pointer[ArenaLimits]
+
 	mutex sync.Mutex
 	slabs []*arenaSlab
 	// requestedBytes counts up to minHugePagedBytes, before which the arena has no slab.
@@ -19,14 +35,23 @@ type arena struct {
 
 type arenaSlab struct {
 	storage []byte
-	// isUsed has an element for each unit of storage. arena.mutex guards it.
-	isUsed [slabBytes / arenaUnitBytes]bool
+	// unitStates has an element for each unit of storage. arena.mutex guards it.
+	unitStates [slabBytes / arenaUnitBytes]byte
 }
 
-var commandArena arena
+const unitFree, unitUsed byte = 0, 1
 
-// getBuffer returns nil if the arena has no room. It requires a size of at most slabBytes.
+var processArena arena
+
+// EnableArena makes Get reuse released memory across size classes.
+func EnableArena(limits ArenaLimits) { processArena.limits.Store(&limits) }
+
+// getBuffer returns nil if size is outside the limits, or the arena has no room.
 func (a *arena) getBuffer(size int) *Buffer {
+	limits := a.limits.Load()
+	if (limits == nil) || (size < limits.MinBufferBytes) || (size > maxArenaBufferBytes) {
+		return nil
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.requestedBytes = min(a.requestedBytes+size, minHugePagedBytes)
@@ -34,15 +59,14 @@ func (a *arena) getBuffer(size int) *Buffer {
 		return nil
 	}
 	unitCount := (size + arenaUnitBytes - 1) / arenaUnitBytes
-	for slabIndex := range maxSlabCount {
+	for slabIndex := range limits.TotalBytes / slabBytes {
 		if slabIndex == len(a.slabs) {
-			a.slabs = append(a.slabs, &arenaSlab{storage: make([]byte, slabBytes)})
-			adviseHugePages(a.slabs[slabIndex].storage)
+			a.slabs = append(a.slabs, &arenaSlab{storage: allocateStorage(slabBytes)})
 		}
 		slab := a.slabs[slabIndex]
 		firstUnit, isFound := slab.findFreeUnits(unitCount)
 		if isFound {
-			slab.markUnits(firstUnit, unitCount, true)
+			slab.markUnits(firstUnit, unitCount, unitUsed)
 			end := (firstUnit + unitCount) * arenaUnitBytes
 			storage := slab.storage[firstUnit*arenaUnitBytes : end : end]
 			return &Buffer{Bytes: storage[:size], storage: storage, slab: slab, firstUnit: firstUnit}
@@ -54,23 +78,26 @@ func (a *arena) getBuffer(size int) *Buffer {
 func (a *arena) releaseBuffer(b *Buffer) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	b.slab.markUnits(b.firstUnit, len(b.storage)/arenaUnitBytes, false)
+	b.slab.markUnits(b.firstUnit, len(b.storage)/arenaUnitBytes, unitFree)
 }
 
 func (s *arenaSlab) findFreeUnits(unitCount int) (firstUnit int, isFound bool) {
-	for unit, isUsed := range &s.isUsed {
-		switch {
-		case isUsed:
-			firstUnit = unit + 1
-		case unit+1-firstUnit == unitCount:
+	for {
+		usedCount := bytes.IndexByte(s.unitStates[firstUnit:], unitFree)
+		firstUnit += usedCount
+		if (usedCount < 0) || (firstUnit+unitCount > len(s.unitStates)) {
+			return 0, false
+		}
+		freeCount := bytes.IndexByte(s.unitStates[firstUnit:firstUnit+unitCount], unitUsed)
+		if freeCount < 0 {
 			return firstUnit, true
 		}
+		firstUnit += freeCount
 	}
-	return 0, false
 }
 
-func (s *arenaSlab) markUnits(firstUnit, unitCount int, isUsed bool) {
+func (s *arenaSlab) markUnits(firstUnit, unitCount int, state byte) {
 	for unit := firstUnit; unit < firstUnit+unitCount; unit++ {
-		s.isUsed[unit] = isUsed
+		s.unitStates[unit] = state
 	}
 }

@@ -18,7 +18,7 @@ type Buffer struct {
 
 	storage    []byte
 	isReleased bool
-	// slab is set if storage begins at its firstUnit, and belongs to commandArena instead of a pool.
+	// slab is set if storage begins at its firstUnit, and belongs to processArena instead of a pool.
 	slab      *arenaSlab
 	firstUnit int
 }
@@ -28,14 +28,12 @@ func Get(size int) *Buffer {
 	if size > 1<<maxSizeBits {
 		return Wrap(make([]byte, size))
 	}
-	if (size >= minArenaBufferBytes) && (size <= maxArenaBufferBytes) && usesHugePages.Load() {
-		b := commandArena.getBuffer(size)
-		if b != nil {
-			return b
-		}
+	b := processArena.getBuffer(size)
+	if b != nil {
+		return b
 	}
 	classIndex, capacity := findClass(size)
-	b, _ := selectPool(classIndex, capacity).Get().(*Buffer)
+	b, _ = selectPool(classIndex, capacity).Get().(*Buffer)
 	if b == nil {
 		b = &Buffer{storage: allocateStorage(capacity)}
 	}
@@ -67,7 +65,7 @@ func (b *Buffer) Release() {
 	b.isReleased = true
 	switch {
 	case b.slab != nil:
-		commandArena.releaseBuffer(b)
+		processArena.releaseBuffer(b)
 	case b.storage != nil:
 		selectPool(findClass(len(b.storage))).Put(b)
 	}

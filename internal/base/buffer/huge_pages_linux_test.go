@@ -21,7 +21,10 @@ func TestHugePagesRequireEnablingAndLargeBuffer(t *testing.T) {
 	if (err != nil) || hasHugePageAdvice(t) {
 		t.Skip("the kernel has no transparent huge pages, or the process has advised them already")
 	}
-	t.Cleanup(func() { usesHugePages.Store(false) })
+	t.Cleanup(func() {
+		usesHugePages.Store(false)
+		processArena.limits.Store(nil)
+	})
 	storages := [][]byte{allocateStorage(minHugePagedBytes)}
 	EnableHugePages()
 	storages = append(storages, allocateStorage(minHugePagedBytes-1))
