@@ -68,3 +68,21 @@ it has no connection on which the next leader could announce itself, so it would
 
 The reply that ends the wait of `download --wait` now locates the manifest's content. That saves one lookup, which is a round trip to the leader and one to its followers.
 The read lease counts from the start of the request, as for any lookup, and a reply that is older than half a lease is not used.
+
+## Restarts with ten times the objects
+
+Seconds until a watcher prints the next run, of 300 files: the median (range) of nine tries. Two clusters of 3 metadata servers and 256 shards ran side by side on tmpfs, on a machine with three times as many
+runnable threads as cores. They were idle for 70 s after they had been filled with runs of 2,000 files. A server's time runs from the start of all three, and includes the run's `publish`.
+
+| Restart | 50,000 objects | 500,000 | Ratio; the target is 1.5 |
+|---|---|---|---|
+| The watcher, with its cursor file | 0.023 (0.014–0.031) | 0.019 (0.014–0.040) | 0.8 |
+| The watcher, after the servers have lost their change logs | 0.028 (0.022–0.048) | 0.025 (0.021–0.031) | 0.9 |
+| All metadata servers, after SIGTERM | 0.37 (0.34–0.63) | 0.45 (0.34–0.67) | 1.2 |
+| All metadata servers, after SIGKILL | 0.36 (0.31–0.70) | 0.42 (0.33–0.69) | 1.2 |
+
+The measured server read at most one row for the watcher in any try.
+
+Directly after the filling, the servers' ratio was **1.7 to 1.9** in a series on a machine that was twice as busy, and 1.3 in another on this one. The Raft logs were then not yet truncated: 36 to 66 MB against 7.
+A start reads its whole log, so it grows with the latest writes. It also takes a few cold reads for each shard from every level of the database.
+Loading 16 shards at once gained nothing (0.62 s against 0.60 s, in seven alternating tries), and was dropped. It was not measured on disks.
