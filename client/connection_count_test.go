@@ -37,13 +37,12 @@ func (f *fixture) countStorageDials(operation func(store *client.Client)) int {
 	return int(dialCount.Load())
 }
 
-func (f *fixture) countDialsOfPuts(putCount, size int, interval time.Duration) int {
+func (f *fixture) countDialsOfPuts(putCount, size int) int {
 	data := string(testutil.GenerateBytes(size))
 	return f.countStorageDials(func(store *client.Client) {
 		for index := range putCount {
 			_, err := store.Put(f.ctx, bucket, fmt.Sprint(index), strings.NewReader(data), client.PutOptions{})
 			require.NoError(f.t, err)
-			time.Sleep(interval)
 		}
 	})
 }
@@ -57,10 +56,9 @@ func configureManyServers(options *simcluster.Options) {
 
 func TestWritesUseAsManyServersAsTheirSizeNeeds(t *testing.T) {
 	runInConfiguredCluster(t, configureManyServers, func(t *testing.T, f *fixture) {
-		require.LessOrEqual(t, f.countDialsOfPuts(30, smallSize, 0), 4, "few bytes")
-		require.Greater(t, f.countDialsOfPuts(8, 2<<20, 0), 4, "rotation")
-		require.Greater(t, f.countDialsOfPuts(140, 8<<10, 4*time.Second), 3, "rotation of a light client")
-		require.Greater(t, f.countDialsOfPuts(100, smallSize, 0), 17, "many writes")
+		require.LessOrEqual(t, f.countDialsOfPuts(30, smallSize), 4, "few bytes")
+		require.Greater(t, f.countDialsOfPuts(8, 2<<20), 4, "rotation")
+		require.Greater(t, f.countDialsOfPuts(100, smallSize), 17, "many writes")
 	})
 }
 

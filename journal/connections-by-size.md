@@ -64,7 +64,7 @@ With fewer handshakes, the slowest storage machine set the pace of a burst on th
 | A client leaves a machine after one late write | Not built. A run of 62 MB draws 41 servers on 48 machines, so it meets each about once, and sends most of a server's 2 MiB before the first answer. |
 | Dial spare servers, and use the fastest | Not built. It adds handshakes, whose duration on a saturated client says little. |
 | Heartbeats report the write queue's delay | Not built. It would cover physical machines too. But it vanishes once the load has moved, is absent between bursts, and is high on every hard disk. |
-| Heartbeats report the steal time | **Kept.** In two bursts of publishes, each of the 14 machines with under 7% idle time had 16 to 46% steal time, where the median was about 11. The worst ones had about 20% before the burst. |
+| Heartbeats report the steal time | **Kept.** In two bursts of publishes, each of the 15 machines with under 7% idle time had 16 to 46% steal time, where the median was about 11. The worst ones had about 20% before the burst. |
 
 The picker skips a drawn server with a probability of 1.25 times its recorded steal time, at most 0.75. A lower weight would have shifted every client's subset. A read of a whole stripe takes parity instead of a server with 30% or more.
 Both are preferences: no rule of placement or verification changes, and a stripe that needs such a server gets it.
