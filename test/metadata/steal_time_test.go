@@ -50,6 +50,8 @@ func TestServerWithStealTimeLeadsNothingBesideBusyPeers(t *testing.T) {
 
 		setStealShares(0.5, 0.1, 0.1)
 		f.waitForLedCount(servers[0], 4*time.Second, func(count float64) bool { return count == 0 })
+		// The successors win their elections a round trip later.
+		time.Sleep(time.Second)
 		electionCount := f.countElections()
 		time.Sleep(30 * time.Second)
 		require.Equal(t, electionCount, f.countElections())
