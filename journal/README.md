@@ -96,6 +96,7 @@ Start with [the commit protocol](commit-protocol.md).
 ## The client
 
 - [The mount](mount.md)
+- [A mounted run on a slow network](mount-round-trips.md)
 - [Mirroring to a second site](mirror.md)
 - [One extent reader](extent-reader.md)
 - [Client transfers: memory, pipelining and runs](client-transfers.md)

@@ -2,6 +2,7 @@
 
 Each job copied a run before it read a byte. The S3 mounts were no way out: they show the files of an unfinished publish, cache listings
 past its commit, and lose links, modes and times. [The manual](../docs/guide/mount.md) has the behaviour, and [the extent reader](extent-reader.md) the reads within a file.
+[A later entry](mount-round-trips.md) replaces the sizes, the costs and the read-ahead below.
 
 All times below are from one shared 32-core VM with a load average of 30 to 140, a local cluster with TLS and 256 shards, and data on tmpfs. They locate bottlenecks, and are no results.
 

@@ -528,6 +528,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 ## The native client: local files, pipes and signals
 
 - [SIGTERM to a detached mount unmounted its successor](sigterm-unmounts-successor.md)
+- [A call in a mount failed with another job's timeout](late-call-inherits-timeout.md)
 - [A background put committed after Ctrl-C](background-put-ignores-interrupt.md)
 - [A cancelled `GetFile` or `PutFile` opened its FIFO later](cancelled-call-opens-fifo.md)
 - [`Client.Close` left a `PutCommand` running, and hid an unknown outcome](close-leaves-calls-running.md)
