@@ -117,3 +117,17 @@ func TestLeadersAreDialedDuringTheReadOfALargeManifest(t *testing.T) {
 		require.Equal(t, metadataCount, findMaxCount(lookupCountsByTime), "no lookup waits for a handshake")
 	})
 }
+
+// The pack has more members than a read of a part of it may have.
+func TestWholePackTakesOneRequestForEachDataFragment(t *testing.T) {
+	const fileCount, fileBytes, dataFragmentCount, manifestFragmentCount = 100, 1000, 3, 1
+	runInConfiguredCluster(t, useOneShard, func(t *testing.T, f *fixture) {
+		_, err := f.publishRun(writeUniformRun(t, fileCount, fileBytes), "run")
+		require.NoError(t, err)
+		store, recorder := f.newRecordedClient("reader", admin.Grant{Bucket: bucket, CanRead: true})
+		_, err = store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
+		require.NoError(t, err)
+		readCount := countRequests(recorder.takeRequests(), "READ_FRAGMENT")
+		require.Equal(t, dataFragmentCount+manifestFragmentCount, readCount)
+	})
+}

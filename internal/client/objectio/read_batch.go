@@ -19,8 +19,11 @@ import (
 // pack, and ReadBatch executes one such read. None of this renews a lease or retries a read: an object that it does
 // not deliver is left to Get. See journal/batched-reads.md.
 
+// MaxWholePackBytes bounds each read of PlanPackReads.
+const MaxWholePackBytes = 4 << 20
+
 const (
-	// maxBatchReadObjects bounds the objects of one read, which its caller usually processes one after the other.
+	// maxBatchReadObjects bounds the objects of any other read, which its caller usually processes one after the other.
 	maxBatchReadObjects = 64
 	// maxGapBytes bounds the unselected bytes between two objects of a read. More would cost as much as a request.
 	maxGapBytes = 16 << 10
@@ -60,7 +63,17 @@ func (s *KeyState) IsReadableInBatch() bool {
 
 // PlanBatchReads divides the selected indexes of states, which are all readable in a batch, into reads.
 // It keeps states.
-func PlanBatchReads(states []KeyState, selectedIndexes []int) (reads []BatchRead) {
+func PlanBatchReads(states []KeyState, selectedIndexes []int) []BatchRead {
+	return planBatchReads(states, selectedIndexes, 0)
+}
+
+// PlanPackReads is PlanBatchReads with one read for each pack of up to MaxWholePackBytes whose members are all
+// selected. That takes k requests, which may go to any k servers. The caller must set BatchRead.Window.
+func PlanPackReads(states []KeyState, selectedIndexes []int) []BatchRead {
+	return planBatchReads(states, selectedIndexes, MaxWholePackBytes)
+}
+
+func planBatchReads(states []KeyState, selectedIndexes []int, maxWholePackBytes int) (reads []BatchRead) {
 	// The inline objects form the group of the nil stripe.
 	groups := map[*protocol.Stripe][]int{}
 	var stripes []*protocol.Stripe
@@ -76,6 +89,17 @@ func PlanBatchReads(states []KeyState, selectedIndexes []int) (reads []BatchRead
 		slices.SortStableFunc(indexes, func(a, b int) int {
 			return cmp.Compare(states[a].located.GetStripeOffset(), states[b].located.GetStripeOffset())
 		})
+		whole, storedBytes := BatchRead{Indexes: indexes, states: states}, 0
+		for _, index := range indexes {
+			whole.ByteCount += states[index].Info.Size
+			if stripe != nil {
+				storedBytes += states[index].located.Span.ComputeStoredSize()
+			}
+		}
+		if (stripe != nil) && (storedBytes == int(stripe.Size)) && (storedBytes <= maxWholePackBytes) {
+			reads = append(reads, whole)
+			continue
+		}
 		for len(indexes) > 0 {
 			read := planBatchRead(states, indexes)
 			reads = append(reads, read)

@@ -20,7 +20,7 @@ const (
 	// in at least minReadRoundCount rounds, and those of concurrent runs take similar times. See
 	// journal/download-cost.md. minReadBudgetBytes exceeds every BatchRead.
 	minReadRoundCount  = 4
-	minReadBudgetBytes = 8 << 20
+	minReadBudgetBytes = 2 * objectio.MaxWholePackBytes
 	// Up to maxVisitorCount further files are processed at a time while the local file system is slow.
 	maxVisitorCount       = 256
 	descriptorsPerVisitor = 32
@@ -128,6 +128,7 @@ type storedFileTransfers struct {
 	readBudget *semaphore.Weighted
 	// extraVisitors is nil with an explicit concurrency.
 	extraVisitors *semaphore.Weighted
+	planReads     func(states []objectio.KeyState, selectedIndexes []int) []objectio.BatchRead
 }
 
 // processStoredFiles is processFiles for all files of lookup. Those that it does not select come first.
@@ -138,8 +139,9 @@ func (c *Client) processStoredFiles(
 	t := &storedFileTransfers{
 		client: c, lookup: lookup, progress: newProgressCounter(lookup.files, report), process: process,
 	}
-	t.readBudget = semaphore.NewWeighted(math.MaxInt64)
+	t.readBudget, t.planReads = semaphore.NewWeighted(math.MaxInt64), objectio.PlanBatchReads
 	if concurrency <= 0 {
+		t.planReads = objectio.PlanPackReads
 		t.readBudget = semaphore.NewWeighted(max(sumSizes(lookup.files)/minReadRoundCount, minReadBudgetBytes))
 		visitorCount := min(rpc.GetDescriptorLimit()/descriptorsPerVisitor, maxVisitorCount)
 		t.extraVisitors = semaphore.NewWeighted(int64(visitorCount))
@@ -180,7 +182,7 @@ func (t *storedFileTransfers) submitWindow(ctx context.Context, submit transferS
 			return err
 		}
 	}
-	reads := objectio.PlanBatchReads(window.states, readIndexes)
+	reads := t.planReads(window.states, readIndexes)
 	t.client.objects.PreconnectForReads(reads)
 	for _, read := range reads {
 		read.Window, read.ExtraVisitors = &t.packWindow, t.extraVisitors
