@@ -25,12 +25,18 @@ type publishCost struct {
 	preparationRoundTripCount, roundTripCount int
 }
 
-// measurePublish publishes 60 files in 20 directories, to a prefix with two enclosing ones.
-func (f *fixture) measurePublish(grant admin.Grant) publishCost {
+// generateEqualFiles returns 60 files of fileSize bytes, in directoryCount directories.
+func generateEqualFiles(directoryCount, fileSize int) fstest.MapFS {
 	files := fstest.MapFS{}
 	for index := range 60 {
-		files[fmt.Sprintf("cycle-%d/tile-%d", index/3, index)] = &fstest.MapFile{Data: testutil.GenerateBytes(5000)}
+		path := fmt.Sprintf("cycle-%d/tile-%d", index%directoryCount, index)
+		files[path] = &fstest.MapFile{Data: testutil.GenerateBytes(fileSize)}
 	}
+	return files
+}
+
+// measurePublish publishes files to a prefix with two enclosing ones.
+func (f *fixture) measurePublish(files fstest.MapFS, grant admin.Grant) publishCost {
 	directory := writeRun(f.t, files)
 	store, recorder := f.newRecordedClient("publisher", grant)
 	for _, node := range f.ListNodes("") {
@@ -62,7 +68,7 @@ func useManyShards(options *simcluster.Options) { options.Settings.ShardCount = 
 
 func TestRoundTripsOfAPublishWithAWriteGrant(t *testing.T) {
 	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
-		cost := f.measurePublish(admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true})
+		cost := f.measurePublish(generateEqualFiles(20, 5000), admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true})
 		require.Equal(t, 3, cost.preparationRoundTripCount)
 		// The files and then the manifest are staged and committed.
 		require.Equal(t, 3+4, cost.roundTripCount)
@@ -70,9 +76,16 @@ func TestRoundTripsOfAPublishWithAWriteGrant(t *testing.T) {
 	})
 }
 
+func TestRoundTripsOfAPublishToOneShard(t *testing.T) {
+	runInConfiguredCluster(t, useOneShard, func(t *testing.T, f *fixture) {
+		cost := f.measurePublish(generateEqualFiles(1, 150_000), admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true})
+		require.LessOrEqual(t, cost.roundTripCount, 11, "the packs of a shard are sent in parallel")
+	})
+}
+
 func TestRoundTripsOfAPublishWithACreateGrant(t *testing.T) {
 	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
-		cost := f.measurePublish(admin.Grant{Bucket: bucket, CanRead: true, CanCreate: true})
+		cost := f.measurePublish(generateEqualFiles(20, 5000), admin.Grant{Bucket: bucket, CanRead: true, CanCreate: true})
 		require.Equal(t, 3, cost.preparationRoundTripCount)
 		// The files also become members, which are checked and then committed.
 		require.Equal(t, 3+6, cost.roundTripCount)

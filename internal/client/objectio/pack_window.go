@@ -48,9 +48,37 @@ type packWaiter struct {
 func (w *PackWindow) SetTotalBytes(totalBytes int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.maxBytes = max(totalBytes/bufferReuseCount, minReusedWindowBytes)
+	w.maxBytes = computeMaxWindowBytes(totalBytes)
 	w.setExtraBytesLocked(w.extraBytes)
 	w.admitWaitersLocked()
+}
+
+// DividePlans is SetTotalBytes for plans. It divides those that the window would always cut,
+// because the packs of one plan are sent one after another.
+func (w *PackWindow) DividePlans(plans []PackPlan) (divided []PackPlan) {
+	totalBytes := 0
+	for _, plan := range plans {
+		totalBytes += plan.SumSizes()
+	}
+	w.SetTotalBytes(totalBytes)
+	limitBytes := computeMaxWindowBytes(totalBytes)
+	for _, plan := range plans {
+		maxWeight := limitBytes / 2
+		if plan.SumSizes() > maxWeight {
+			// A piece may exceed maxWeight by its last entry.
+			maxWeight = limitBytes / 3
+		}
+		for remaining := plan.Entries; len(remaining) > 0; {
+			entryCount, _ := cutEntries(remaining, maxWeight)
+			plan.Entries, remaining = remaining[:entryCount:entryCount], remaining[entryCount:]
+			divided = append(divided, plan)
+		}
+	}
+	return divided
+}
+
+func computeMaxWindowBytes(totalBytes int) int {
+	return max(totalBytes/bufferReuseCount, minReusedWindowBytes)
 }
 
 func (w *PackWindow) setExtraBytesLocked(extraBytes int) {

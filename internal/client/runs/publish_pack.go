@@ -35,14 +35,14 @@ func (p *publication) storeFileList(ctx context.Context, files []ManifestFile, r
 }
 
 func (u *uploader) storeWindow(ctx context.Context) error {
-	uploads, err := u.planUploads(ctx, u.files)
+	uploads, err := u.planUploads(ctx)
 	if (err == nil) && !u.canSkipLookups() {
 		err = u.findStoredObjects(ctx, uploads)
 	}
 	if err != nil {
 		return err
 	}
-	return u.forEachUpload(ctx, uploads, &u.window, func(ctx context.Context, next *upload) error {
+	return u.forEachUpload(ctx, uploads, func(ctx context.Context, next *upload) error {
 		storeFile := func(ctx context.Context) error { return u.progress.processFile(ctx, next.file, u.storeFile) }
 		switch {
 		case next.file == nil:
@@ -54,15 +54,10 @@ func (u *uploader) storeWindow(ctx context.Context) error {
 	})
 }
 
-// forEachUpload is forEachTransfer. process must pass each upload that has a plan through window.
+// forEachUpload is forEachTransfer. process must pass each upload that has a plan through a PackWindow.
 func (p *publication) forEachUpload(
-	ctx context.Context, uploads []upload, window *objectio.PackWindow, process func(context.Context, *upload) error,
+	ctx context.Context, uploads []upload, process func(context.Context, *upload) error,
 ) error {
-	packedBytes := 0
-	for _, next := range uploads {
-		packedBytes += next.plan.SumSizes()
-	}
-	window.SetTotalBytes(packedBytes)
 	produce := newLargestFirstProducer(uploads, func(next *upload) int64 { return next.size }, process)
 	if p.client.objects.SupportsPacks() {
 		return runWindowedTransfers(ctx, p.options.Concurrency, produce)
@@ -71,7 +66,8 @@ func (p *publication) forEachUpload(
 }
 
 // planUploads gives each PackEntry the index of its file.
-func (p *publication) planUploads(ctx context.Context, files []ManifestFile) (uploads []upload, _ error) {
+func (u *uploader) planUploads(ctx context.Context) (uploads []upload, _ error) {
+	p, files := u.publication, u.files
 	supportsPacks := p.client.objects.SupportsPacks() && (p.options.Concurrency != 1)
 	var entries []objectio.PackEntry
 	for index := range files {
@@ -84,7 +80,7 @@ func (p *publication) planUploads(ctx context.Context, files []ManifestFile) (up
 		}
 	}
 	plans, err := p.client.objects.PlanPacks(ctx, p.bucket, entries)
-	for _, plan := range plans {
+	for _, plan := range u.window.DividePlans(plans) {
 		next := upload{plan: plan, size: int64(plan.SumSizes())}
 		// An object with its own stripe needs one row less for a read.
 		if len(plan.Entries) == 1 {

@@ -81,13 +81,13 @@ func (s *stager) stageWindow(ctx context.Context, files []ManifestFile, progress
 	if err != nil {
 		return err
 	}
-	for _, plan := range plans {
+	for _, plan := range s.upload.GetPackWindow().DividePlans(plans) {
 		uploads = append(uploads, upload{plan: plan, size: int64(plan.SumSizes())})
 	}
 	stageWholeFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
 		return s.stageLargeFile(ctx, *file, false, addBytes)
 	}
-	return p.forEachUpload(ctx, uploads, s.upload.GetPackWindow(), func(ctx context.Context, next *upload) error {
+	return p.forEachUpload(ctx, uploads, func(ctx context.Context, next *upload) error {
 		if next.file != nil {
 			return progress.processFile(ctx, next.file, stageWholeFile)
 		}
