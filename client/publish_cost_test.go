@@ -18,6 +18,11 @@ import (
 // publishRoundTrip is long beside the waits for local timestamps. Nothing else takes simulated time.
 const publishRoundTrip = 100 * time.Millisecond
 
+var (
+	readWriteGrant  = admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true}
+	readCreateGrant = admin.Grant{Bucket: bucket, CanRead: true, CanCreate: true}
+)
+
 // publishCost describes one Publish by a client with open connections.
 type publishCost struct {
 	requests []sentRequest
@@ -68,7 +73,7 @@ func useManyShards(options *simcluster.Options) { options.Settings.ShardCount = 
 
 func TestRoundTripsOfAPublishWithAWriteGrant(t *testing.T) {
 	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
-		cost := f.measurePublish(generateEqualFiles(20, 5000), admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true})
+		cost := f.measurePublish(generateEqualFiles(20, 5000), readWriteGrant)
 		require.Equal(t, 3, cost.preparationRoundTripCount)
 		// The files and then the manifest are staged and committed.
 		require.Equal(t, 3+4, cost.roundTripCount)
@@ -78,14 +83,14 @@ func TestRoundTripsOfAPublishWithAWriteGrant(t *testing.T) {
 
 func TestRoundTripsOfAPublishToOneShard(t *testing.T) {
 	runInConfiguredCluster(t, useOneShard, func(t *testing.T, f *fixture) {
-		cost := f.measurePublish(generateEqualFiles(1, 150_000), admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true})
+		cost := f.measurePublish(generateEqualFiles(1, 150_000), readWriteGrant)
 		require.LessOrEqual(t, cost.roundTripCount, 11, "the packs of a shard are sent in parallel")
 	})
 }
 
 func TestRoundTripsOfAPublishWithACreateGrant(t *testing.T) {
 	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
-		cost := f.measurePublish(generateEqualFiles(20, 5000), admin.Grant{Bucket: bucket, CanRead: true, CanCreate: true})
+		cost := f.measurePublish(generateEqualFiles(20, 5000), readCreateGrant)
 		require.Equal(t, 3, cost.preparationRoundTripCount)
 		// The files also become members, which are checked and then committed.
 		require.Equal(t, 3+6, cost.roundTripCount)
@@ -96,7 +101,7 @@ func TestRoundTripsOfAPublishWithACreateGrant(t *testing.T) {
 
 func TestMarkerInterruptsTheListingsOfAllShards(t *testing.T) {
 	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
-		store, recorder := f.newRecordedClient("publisher", admin.Grant{Bucket: bucket, CanRead: true, CanCreate: true})
+		store, recorder := f.newRecordedClient("publisher", readCreateGrant)
 		_, err := store.Stat(f.ctx, bucket, "absent")
 		require.ErrorIs(t, err, client.ErrNotFound)
 		for _, node := range f.ListNodes("") {

@@ -189,9 +189,11 @@ func BuildPack(ctx context.Context, plan PackPlan, read MemberReader) (*Pack, er
 	readerCount := min(1+len(plan.Entries)/membersPerReader, maxPackReaders)
 	for readerIndex := range readerCount {
 		group.Go(func() (err error) {
+			options := &PutOptions{}
 			for index := readerIndex; (index < len(plan.Entries)) && (err == nil); index += readerCount {
 				stored := pack.data.Bytes[offsets[index]:offsets[index+1]]
-				pack.Members[index], err = buildMember(ctx, plan.Entries[index], stored, offsets[index], read)
+				entry := plan.Entries[index]
+				pack.Members[index], err = buildMember(ctx, entry, stored, offsets[index], read, options)
 			}
 			return err
 		})
@@ -205,8 +207,9 @@ func BuildPack(ctx context.Context, plan PackPlan, read MemberReader) (*Pack, er
 }
 
 // buildMember encrypts the object into stored, the part of its pack at packOffset. If that is empty, it is inline.
+// It overwrites options, which saves an allocation.
 func buildMember(
-	ctx context.Context, entry PackEntry, stored []byte, packOffset int, read MemberReader,
+	ctx context.Context, entry PackEntry, stored []byte, packOffset int, read MemberReader, options *PutOptions,
 ) (*protocol.PackMember, error) {
 	member := &protocol.PackMember{Key: entry.Key}
 	content := stored
@@ -215,12 +218,12 @@ func buildMember(
 		content = member.InlineData
 	}
 	content = content[:entry.Size]
-	staged := StagedObject{size: int64(entry.Size)}
-	var err error
-	staged.checksum, err = read(ctx, entry, content, &staged.options)
+	*options = PutOptions{}
+	checksum, err := read(ctx, entry, content, options)
 	if err != nil {
 		return nil, err
 	}
+	staged := StagedObject{size: int64(entry.Size), checksum: checksum, options: *options}
 	staged.crc64 = crc.Compute64(content)
 	member.Condition = staged.options.encode()
 	member.Object, err = staged.buildObject(CommitOptions{})

@@ -413,8 +413,10 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 		maps.Copy(systemMetadata, s.options.SystemMetadata)
 		maps.Copy(systemMetadata, options.SystemMetadata)
 	}
+	// A slice of s.checksum would move all of s to the heap, for each member of a pack.
+	checksum := s.checksum
 	object := &protocol.Object{
-		Size: uint64(s.size), Checksum: s.checksum[:], Etag: cmp.Or(options.ETag, s.options.ETag),
+		Size: uint64(s.size), Checksum: checksum[:], Etag: cmp.Or(options.ETag, s.options.ETag),
 	}
 	object.Crc64 = s.crc64
 	object.IsImmutable = s.options.IsImmutable

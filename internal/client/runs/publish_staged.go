@@ -123,8 +123,8 @@ func (p *publication) commitStagedFiles(ctx context.Context) (committedCount int
 
 // commitMembers sets the version of each staged file of window that it has committed.
 func (p *publication) commitMembers(ctx context.Context, window []ManifestFile) (committedCount int, _ error) {
-	var files []*ManifestFile
-	var commits []objectio.MemberCommit
+	files := make([]*ManifestFile, 0, len(window))
+	commits := make([]objectio.MemberCommit, 0, len(window))
 	for index, file := range window {
 		if (file.Version != 0) || !p.stager.isStaged(file) {
 			continue
