@@ -8,7 +8,7 @@ Verifying 1 GB in 25,600 files took 9.3 s of CPU, and the same bytes as one obje
 ## Design
 
 1. `LOOKUP_BATCH` asks one metadata server about keys of many shards, and returns each stripe once. It replaced a request for each shard, of which a run of 60 files needed about 54.
-2. A run is looked up in windows of up to 16,384 consecutive paths. A pack is in path order, so a window has 64 neighbours in each of 256 shards, which become one read.
+2. A run is looked up in windows of up to 16,384 consecutive paths. A pack is in path order, so a window has 64 neighbours in each of 256 shards, which become one read. [They now follow the shards](download-cost.md).
 3. **A batch only accelerates.** It renews no lease, retries no read and reports no difference. A file that it does not deliver takes an ordinary get, which large files need anyway.
    So retained versions, multipart copies, damaged fragments and resumed files have one implementation.
 4. `rm --recursive` fences each level of directories with `FenceBatch`, and deletes with `DeleteBatch`. After the first page it lists each shard by itself, and it keeps the first 132,072 objects instead of listing them again.
