@@ -99,6 +99,23 @@ func TestRoundTripsOfAPublishWithACreateGrant(t *testing.T) {
 	})
 }
 
+func TestMembersOfAShardShareOneCommit(t *testing.T) {
+	runInConfiguredCluster(t, useOneShard, func(t *testing.T, f *fixture) {
+		store, recorder := f.newRecordedClient("publisher", readCreateGrant)
+		const prefix = "site/sequencer/run-0001/Data/Intensities/L001"
+		_, err := store.Publish(f.ctx, writeUniformRun(t, 300, 1), bucket, prefix, client.PublishOptions{})
+		require.NoError(t, err)
+		require.Equal(t, 1, countRequests(recorder.takeRequests(), "CommitMembers"))
+
+		// The shortest keys have the most elements for their bytes.
+		for prefix, digests := range map[string]client.DigestSelection{"a": {}, "b": {MD5: true}} {
+			options := client.PublishOptions{Digests: digests}
+			_, err = store.Publish(f.ctx, writeUniformRun(t, 300, 0), bucket, prefix, options)
+			require.NoError(t, err)
+		}
+	})
+}
+
 func TestMarkerInterruptsTheListingsOfAllShards(t *testing.T) {
 	runInConfiguredCluster(t, useManyShards, func(t *testing.T, f *fixture) {
 		store, recorder := f.newRecordedClient("publisher", readCreateGrant)

@@ -8,8 +8,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// partElementCount counts the elements of an encoded part; see rpc.ComputeElementLimit.
-const partElementCount = 3
+// These count the elements of an encoded part, and of an object with only a checksum; see rpc.ComputeElementLimit.
+const partElementCount, minObjectElementCount = 3, 2
 
 // countContentElements counts the elements that a member of a batch has besides its key and its condition.
 func countContentElements(member keyMember) int {
@@ -17,7 +17,12 @@ func countContentElements(member keyMember) int {
 	if !isPackMember {
 		return 0
 	}
-	return memberElementCount + partElementCount*len(packMember.Parts)
+	elementCount := minObjectElementCount + partElementCount*len(packMember.Parts)
+	object := packMember.Object
+	for _, length := range []int{len(object.Attributes), len(object.Tags), len(object.Etag)} {
+		elementCount += min(length, 1)
+	}
+	return elementCount
 }
 
 // FitsPack reports whether StagePlan accepts an object. In object layout 1, it accepts only inline ones.
