@@ -16,7 +16,7 @@ The counts and CPU times below are from 240 storage and 16 metadata servers on o
 | Rotate the subset's seeds by bytes | **Kept.** Each fragment index keeps its server for 2 MiB, so S stored bytes use about max(k + m, S / 2 MiB) servers. |
 
 Each pick still has the picker's distribution and passes its rules, so machines, racks, zones, classes and free space need no new code. Hedges and replacements continue the same sequences of draws,
-and so share their spare servers. After twice as many stripes as there are servers, a busy client writes to random ones.
+and so share their spare servers, [until a backoff](bugs/retry-draws-overloaded-disk.md). After twice as many stripes as there are servers, a busy client writes to random ones.
 
 | Connections to storage servers: publish; download | `small`, 10 MB | `medium`, 62 MB | `reads`, 134 MB | `tiles`, 199 MB |
 |---|---|---|---|---|

@@ -523,6 +523,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A client that detected an overload sent its old backlog at once](overload-releases-backlog.md)
 - [A client refuses its ordinary load for good after one overload](overload-never-ends.md)
 - [A run failed on a slow link, or at overloaded storage servers](stripe-timeout-ignores-queue.md)
+- [A stripe retried at the same overloaded server](retry-draws-overloaded-disk.md)
 - [A process past its descriptor limit stalls long after a spike](descriptor-limit-stalls-process.md) (open)
 
 ## The native client: local files, pipes and signals

@@ -266,6 +266,8 @@ func (s *staging) scheduleRetry(cause error) error {
 	s.retryAt = time.Now().Add(async.ComputeBackoff(s.retryCount, minRetryDelay, maxRetryDelay))
 	s.retryCount++
 	s.failedDiskIDs = s.failedDiskIDs[:0]
+	// The same seeds would draw the failed disks again.
+	s.subset = nil
 	s.isOverBudget = false
 	return nil
 }
