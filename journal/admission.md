@@ -1,6 +1,6 @@
 # Admission by measured saturation
 
-The [second version](#the-second-version) is the present one.
+The [second version](#the-second-version) is the present one, with a [new overload state](overload-state.md).
 
 ## Problem
 

@@ -27,3 +27,52 @@ Callers that back off after a refusal are absent during their pause, and a probe
 
 The earlier code has the same figures, within a second. The cause is two promises: a burst that starts within 3 s is not refused, and no refusal takes over 1.8 s.
 So the operations of the first 2.5 s, and more for a sparse client, must all be served. Only refusing them late would shorten the recovery, and that promise was kept.
+
+On the simulated cluster, three clients offered 5 times the capacity of 240 puts a second, ten times for each duration. The normal p99 was 44 to 64 ms, and goodput at least 101% of the nominal rate.
+
+| Overload | p99 from 5 to 10 s afterwards |
+|---|---|
+| 8 s | Refusals continue for 8 s: **missed** |
+| 12 s | 36 to 52 ms |
+| 20 s | 42 to 52 ms |
+
+Every 10 s afterwards, two seconds have a p99 of about 150 ms. That is the period of the storage servers' collection rounds, which share the limited links; the cause was not confirmed.
+`TestOverloadIsRefusedAndEndsPromptly` passed 194 of 194 runs with at least 1,587 refusals and at most 63 ms afterwards, against its limits of 1,440 and 200, and 66 of 66 with the race detector.
+
+## Hedges of short processes
+
+Twenty publishers, and then twenty downloads, shared four cores of a very busy machine, with 24 storage servers. Only 8 to 23% of their extra requests belonged to a hedge that won.
+A new process takes its first answers for the median, and those are the fastest. Its initial budget then buys up to 8 requests for one range read.
+The table has the extra requests of one run each; the three runs without a change ranged from 4.2 to 4.8% and from 5.9 to 6.6%. In the last two columns, three servers were stopped for two thirds of the time.
+
+| Change, for operations without a queue bound | Writes | Reads | Writes, slow servers | Reads, slow servers |
+|---|---|---|---|---|
+| None | 4.8% | 5.9% | 5.1% | 6.1% |
+| A delay of at least 50 ms | 2.7% | 4.8% | 4.1% | 4.3% |
+| At least the latency of a recent futile hedge's original | 3.5% | 5.5% | 3.4% | 5.8% |
+| One more delay for each doubling of a read's extra requests | 4.7% | 4.6% | 5.0% | 7.7% |
+| The first two | 2.0% | 3.4% | 4.2% | 4.9% |
+| **All three** | 2.6% | 2.0% | 2.9% | 1.8% |
+
+With the slow servers, 52% of the write hedges then won, instead of 37%. The stripes' p99 was not higher, but the machine was too busy to compare times.
+Single gets and puts keep their delays, since their tail is what their caller sees. The price is that a mount's read waits 50 to 200 ms for a server that has just paused, instead of 3 ms.
+
+Hedges cannot relieve a machine that is 3 times slower: it still receives the original, and a short process meets it about once.
+
+## Leaderships under load
+
+On a fleet of virtual machines, the metadata servers held 184 elections in 30 s of load. A handover helps if the server is slow whatever it leads. It does not if the server only has the longest queue, which a saturated cluster always has somewhere.
+
+| Cause | Evidence | Change | Effect |
+|---|---|---|---|
+| The longest queue moves | On real processes, peers reported 1 to 11 ms when idle, and 35 to 94 ms under load | Beside busy peers, a delay must last 6 s for a degradation, and 16 s for the slow mark | In a simulation in which six servers take turns, no election instead of 22 to 36. The first part alone left 12 to 16. |
+| Steal time | Servers with 50% were found late or never, and released once they led nothing | 30% over 2 s, and twice the peers', degrades a server | In the next fleet run, the two servers with the most steal time led nothing throughout. |
+| Short steal time | In that run, most other handovers began with link delays under 20 ms, and many ended after 15 s | The start also needs a delay of 20 ms | Not measured on the fleet |
+| A slow processor | Its server looked healthy without leaderships, and got them back after 30 s. Ten changes of the marks moved 372 leaderships | A mark whose delay ends at once lasts 4 min, and a quarter of the servers may be marked instead of an eighth | Not measured on the fleet |
+
+The steal threshold comes from the counters of 16 machines in four series. After 30% for 2 s, the host withheld about half of the demanded time in the next 10 s (median), and the rule covered about 95% of the seconds with over 35%.
+A process that shares a core with a busy loop did not reproduce any handover, so the rules were not tried on one machine.
+
+**Safety.** As [before](gray-failures.md#safety), these flags only select the targets of transfers and the time of a request to the witnesses. The cost is one read of `/proc/stat` every 0.5 s on each metadata server, and nothing for clients or shards.
+
+**Price.** A server that loses packets beside busy peers keeps its leaderships for about 7 s instead of 1.5. A leader that is silent for 400 ms is still replaced by an election.
