@@ -1,6 +1,6 @@
 # The round trips, log entries and memory of a publish
 
-A publish of 300 files takes 10 sequential round trips instead of 21, or 12 instead of 27 with a create grant. It touches half as much fresh memory for a run of 60 MB or more.
+A publish of 300 files takes 10 sequential round trips instead of 21, or 12 instead of 27 with a create grant. A run of 60 to 200 MB in small files needs 43% less memory.
 
 ## Problem
 
