@@ -67,8 +67,8 @@ On a fleet of virtual machines, the metadata servers held 184 elections in 30 s 
 |---|---|---|---|
 | The longest queue moves | On real processes, peers reported 1 to 11 ms when idle, and 35 to 94 ms under load | Beside busy peers, a delay must last 6 s for a degradation, and 16 s for the slow mark | In a simulation in which six servers take turns, no election instead of 22 to 36. The first part alone left 12 to 16. |
 | Steal time | Servers with 50% were found late or never, and released once they led nothing | 30% over 2 s, and twice the peers', degrades a server | In the next fleet run, the two servers with the most steal time led nothing throughout. |
-| Short steal time | In that run, most other handovers began with link delays under 20 ms, and many ended after 15 s | The start also needs a delay of 20 ms | Not measured on the fleet |
-| A slow processor | Its server looked healthy without leaderships, and got them back after 30 s. Ten changes of the marks moved 372 leaderships | A mark whose delay ends at once lasts 4 min, and a quarter of the servers may be marked instead of an eighth | Not measured on the fleet |
+| Short steal time | In that run, most other handovers began with link delays under 20 ms, and many ended after 15 s | The start also needs a delay of 20 ms | The next two series still had 7 and 8 handovers, all with over 30% steal time |
+| A slow processor | Its server looked healthy without leaderships, and got them back after 30 s. Ten changes of the marks moved 372 leaderships | A mark whose delay ends at once lasts 4 min, and a quarter of the servers may be marked instead of an eighth | In the next two series, the marks moved 190 and 296 leaderships. A new control leader still cleared them after 30 s; that correction was not measured on the fleet |
 
 The steal threshold comes from the counters of 16 machines in four series. After 30% for 2 s, the host withheld about half of the demanded time in the next 10 s (median), and the rule covered about 95% of the seconds with over 35%.
 A process that shares a core with a busy loop did not reproduce any handover, so the rules were not tried on one machine.

@@ -21,7 +21,8 @@ const (
 	minRecoveryPeriod = 30 * time.Second
 	maxRecoveryPeriod = 32 * time.Minute
 	// A delay that ends within loadDelayDuration of the mark was probably caused by the server's leaderships, and
-	// would return with them. Its recovery period is at least loadRecoveryPeriod.
+	// would return with them. Its recovery period is at least loadRecoveryPeriod. A new control leader assumes
+	// the same for a mark without a delay, since marks often move the control group too.
 	loadDelayDuration  = 15 * time.Second
 	loadRecoveryPeriod = 4 * time.Minute
 	// At most one server, or one in serversPerSlowServer, is marked slow, since the others take its load.
@@ -37,8 +38,6 @@ type slownessRecord struct {
 	isMarked            bool
 	// markStartTime is when the map's present or last mark was first observed.
 	markStartTime time.Time
-	// hasObservedDelay is false for a mark that an earlier control leader has set, whose start is unknown.
-	hasObservedDelay bool
 }
 
 // slownessTracker finds the metadata servers that are persistently slower than the others.
@@ -102,7 +101,6 @@ func computeMedianDelay(observed *observation) time.Duration {
 func (r *slownessRecord) addSample(isMarked, isDelayed bool, maxScore int, now time.Time) (isSlow bool) {
 	if isMarked && !r.isMarked {
 		r.markStartTime = now
-		r.hasObservedDelay = r.score >= slowScore
 		r.recoveryPeriod = min(2*r.recoveryPeriod, maxRecoveryPeriod)
 		if now.Sub(r.markedAt) > maxRecoveryPeriod {
 			r.recoveryPeriod = minRecoveryPeriod
@@ -122,7 +120,7 @@ func (r *slownessRecord) addSample(isMarked, isDelayed bool, maxScore int, now t
 		r.delayedAt = now
 	}
 	recoveryPeriod := r.recoveryPeriod
-	if r.hasObservedDelay && (r.delayedAt.Sub(r.markStartTime) < loadDelayDuration) {
+	if r.delayedAt.Sub(r.markStartTime) < loadDelayDuration {
 		recoveryPeriod = max(recoveryPeriod, loadRecoveryPeriod)
 	}
 	return r.score == maxScore || (isMarked && now.Sub(r.delayedAt) < recoveryPeriod)

@@ -46,5 +46,7 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 	require.Empty(t, reportDelays(time.Hour, 1, 1, 1, 1, 1))
 	require.Equal(t, []protocol.NodeID{1}, reportDelays(15*time.Second, 400, 30, 30, 30, 30), "a lasting delay")
 	require.NotEmpty(t, reportDelays(loadRecoveryPeriod, 1, 1, 1, 1, 1), "the delay has ended with the leaderships")
+	tracker = newObserver().slowness
+	require.NotEmpty(t, reportDelays(loadRecoveryPeriod, 1, 1, 1, 1, 1), "a new control leader")
 	require.Empty(t, reportDelays(10*time.Second, 1, 1, 1, 1, 1))
 }
