@@ -2,6 +2,7 @@ package objectio
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -62,6 +63,8 @@ func (w abandonedWrite) resolveOutcome(ctx context.Context) (mustReport bool) {
 type abandonedWrites struct {
 	mutex  sync.Mutex
 	writes []abandonedWrite
+	// failureAfterManifest is the latest result of NewErrorAfterManifest.
+	failureAfterManifest *Error
 }
 
 type abandonedWritesKey struct{}
@@ -89,6 +92,20 @@ func (c *Client) recordAbandonedWrite(ctx context.Context, t Target, command *pr
 	})
 }
 
+// NewErrorAfterManifest returns the ErrOutcomeUnknown of a call that fails after the commit of manifest, and records it
+// for ResolveAbandonedWrites. It does not wrap cause, whose sentinel may mean that the call has committed nothing.
+func NewErrorAfterManifest(ctx context.Context, operation string, manifest ObjectInfo, cause error) error {
+	failure := &Error{Operation: operation, Bucket: manifest.Bucket, Key: manifest.Key, WriteID: manifest.WriteID}
+	failure.Err = errors.Join(fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error()), ctx.Err())
+	tracker, isTracked := ctx.Value(abandonedWritesKey{}).(*abandonedWrites)
+	if isTracked {
+		tracker.mutex.Lock()
+		defer tracker.mutex.Unlock()
+		tracker.failureAfterManifest = failure
+	}
+	return failure
+}
+
 // ResolveAbandonedWrites resolves the writes that a context of TrackAbandonedWrites has recorded, even if ctx has
 // ended. It returns nil if none of them can commit any more, and none has added a run's manifest. Otherwise it
 // returns the ErrOutcomeUnknown of such a write.
@@ -98,8 +115,8 @@ func ResolveAbandonedWrites(ctx context.Context) error {
 		return nil
 	}
 	tracker.mutex.Lock()
-	writes := tracker.writes
-	tracker.writes = nil
+	writes, reported := tracker.writes, tracker.failureAfterManifest
+	tracker.writes, tracker.failureAfterManifest = nil, nil
 	tracker.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonedWritesTimeout)
 	defer cancel()
@@ -113,7 +130,9 @@ func ResolveAbandonedWrites(ctx context.Context) error {
 		})
 	}
 	_ = group.Wait() // No function fails.
-	var reported *Error
+	if reported != nil {
+		return reported
+	}
 	reportCount := 0
 	for index, abandoned := range writes {
 		if !mustReport[index] {

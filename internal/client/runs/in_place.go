@@ -107,7 +107,7 @@ func (p *inPlacePublication) publishRun(ctx context.Context) (run RunInfo, err e
 	if err != nil {
 		return RunInfo{}, err
 	}
-	return run, publisher.endManifestWait(ctx, publisher.manifest.Files, run.ManifestInfo.Version)
+	return run, publisher.finishCommittedRun(ctx, run.ManifestInfo)
 }
 
 // findPublishedRun fails if the manifest's key can never hold the run.

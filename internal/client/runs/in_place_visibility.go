@@ -16,6 +16,15 @@ func (p *publication) recordIfVisible(info objectio.ObjectInfo) {
 	}
 }
 
+// finishCommittedRun runs endManifestWait. The manifest is visible, so no error may deny its commit.
+func (p *publication) finishCommittedRun(ctx context.Context, manifest objectio.ObjectInfo) error {
+	err := p.endManifestWait(ctx, p.manifest.Files, manifest.Version)
+	if (err == nil) || (errors.Is(err, objectio.ErrVersionChanged) && (ctx.Err() == nil)) {
+		return err
+	}
+	return objectio.NewErrorAfterManifest(ctx, "publish", manifest, err)
+}
+
 // endManifestWait follows the commit of a run whose files have Object.awaits_manifest, so that they disappear from
 // a mount together with the manifest. In place, it includes checkNoDeletedFile.
 func (p *publication) endManifestWait(ctx context.Context, files []ManifestFile, manifestVersion uint64) error {

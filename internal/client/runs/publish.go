@@ -115,7 +115,7 @@ func (c *Client) Publish(
 	run, err := publish(ctx, directory)
 	p.closeStager(ctx, err == nil)
 	if (err == nil) && p.hasVisibleObjects.Load() {
-		err = p.endManifestWait(ctx, p.manifest.Files, run.ManifestInfo.Version)
+		err = p.finishCommittedRun(ctx, run.ManifestInfo)
 	}
 	if err != nil {
 		return RunInfo{}, objectio.WrapError("publish", bucket, prefix, err)
