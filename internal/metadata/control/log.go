@@ -14,6 +14,9 @@ func logDelta(logger *slog.Logger, previous *clustermap.View, delta *protocol.Cl
 		logger.Info("settings changed")
 	}
 	for _, node := range delta.Nodes {
+		if differsOnlyInStealTime(previous.Node(node.Id), node) {
+			continue
+		}
 		logger.Info("node changed", "name", node.Name, "node_id", node.Id, "address", node.Address,
 			"state", node.State, "is_down", node.IsDown, "is_slow", node.IsSlow)
 	}
@@ -43,4 +46,14 @@ func logDelta(logger *slog.Logger, previous *clustermap.View, delta *protocol.Cl
 	for _, key := range delta.Keys {
 		logger.Info("access key changed", "key_id", key.Id, "is_admin", key.IsAdmin, "is_revoked", key.IsRevoked)
 	}
+}
+
+// differsOnlyInStealTime is false if old is nil. Each storage server's steal time may change every few seconds.
+func differsOnlyInStealTime(old, node *protocol.Node) bool {
+	if (old == nil) || (old.StealPercent == node.StealPercent) {
+		return false
+	}
+	updated := old.CloneVT()
+	updated.Epoch, updated.StealPercent = node.Epoch, node.StealPercent
+	return updated.EqualVT(node)
 }

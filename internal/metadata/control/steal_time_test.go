@@ -1,10 +1,13 @@
 package control
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -28,4 +31,20 @@ func TestOnlyLargeChangesOfStealTimeAreRecorded(t *testing.T) {
 	require.Equal(t, 40, recordPercent(0, false))
 	require.Equal(t, 20, recordPercent(0, true))
 	require.Zero(t, recordPercent(0, true))
+}
+
+func TestChangeOfStealTimeAloneIsNotLogged(t *testing.T) {
+	genesis := newTestGenesis(newTestSettings(1), "")
+	previous := clustermap.New(genesis)
+	var output strings.Builder
+	logger := slog.New(slog.NewTextHandler(&output, nil))
+	node := genesis.Nodes[0].CloneVT()
+	node.Epoch++
+	node.StealPercent = 40
+	delta := &protocol.ClusterMap{Nodes: []*protocol.Node{node}}
+	logDelta(logger, previous, delta)
+	require.Empty(t, output.String())
+	node.IsDown = !node.IsDown
+	logDelta(logger, previous, delta)
+	require.Contains(t, output.String(), "node changed")
 }
