@@ -83,3 +83,10 @@ A disk that is avoided for long fills more slowly, until its free space raises i
 | A cheaper process start | It takes 15 ms, of 65 to 85 for a small download. Package initialization is 42% of that, mostly in dependencies, and no package has over 2.5%. Only a separate client binary would remove it. |
 | X25519 alone in resumed sessions | ML-KEM is about a fifth of a client's handshake, so 5 ms of a small command. Those sessions would lose [post-quantum forward secrecy](short-handshake.md#rejected). |
 | Dial every seed before the first map | It would save `rm` two round trips, but no session could be resumed yet, and the clients' CPU is the bottleneck. |
+
+## Review
+
+A model that had not written these changes read the argument, and ran real processes with paused, killed and full servers, revoked keys and a mock steal time. It found no unsafe case, and two defects, which are fixed:
+[retries drew the same overloaded disk](bugs/retry-draws-overloaded-disk.md), and each change of a server's steal time logged `node changed`.
+
+The runnable threads are those of the whole machine, and the cores those of the process. So a command that is pinned to a few cores of a busy machine also uses one processor: a run of 240 MiB then took up to 1.5 times as long.

@@ -75,4 +75,6 @@ A process that shares a core with a busy loop did not reproduce any handover, so
 
 **Safety.** As [before](gray-failures.md#safety), these flags only select the targets of transfers and the time of a request to the witnesses. The cost is one read of `/proc/stat` every 0.5 s on each metadata server, and nothing for clients or shards.
 
-**Price.** A server that loses packets beside busy peers keeps its leaderships for about 7 s instead of 1.5. A leader that is silent for 400 ms is still replaced by an election.
+**Price.** A server that loses packets beside busy peers keeps its leaderships longer. In a simulation with round trips of 24 ms, that was 17 to 22 s instead of 2.4 at a loss of 30%, and 17 to 20 s instead of 10 at 20%. Up to seven servers share one slow mark, so a second slow server may wait 4 min for it. A leader that is silent for 400 ms is still replaced by an election.
+
+**Review.** A model that had not written these changes read the argument, and found no unsafe case. It measured the price above. A score that one prompt check does not reset left most of those handovers above 13 s, and was not kept.
