@@ -222,6 +222,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [An emptied witness stayed incomplete, and the next restart stopped the cluster](emptied-witness-stays-incomplete.md)
 - [A replica that differed from all others kept leading](diverged-leader-keeps-serving.md)
 - [A server of an empty cluster voted in the original groups](empty-cluster-server-votes.md)
+- [A restore stopped at the quarantined store of an empty cluster](recovery-refuses-for-store-of-empty-cluster.md)
 - [The recovery of lost commits put objects into another bucket](lost-commit-recovery-mixes-buckets.md)
 - [`key revoke` confirmed a revocation that a recovery had lost](lost-revocation-is-confirmed.md)
 - [A lost file of term starts counted toward a recovery's quorum](lost-term-starts-count-toward-quorum.md)

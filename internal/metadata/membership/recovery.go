@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -100,7 +101,7 @@ func (m *Member) describeQuarantinedStores() ([]*protocol.QuarantinedStore, erro
 		record, _ := readRecord(m.options.FS, m.joinPath(name)) // nil after an error
 		stores = append(stores, &protocol.QuarantinedStore{
 			Path: m.joinPath(name), StoreId: record.GetStoreId(),
-			GenesisId: record.GetMap().GetGenesisId(), Epoch: record.GetMap().GetEpoch(),
+			GenesisId: cmp.Or(record.GetMap(), record.GetGenesis()).GetGenesisId(), Epoch: record.GetMap().GetEpoch(),
 		})
 	}
 	return stores, nil

@@ -281,6 +281,10 @@ func (c *coordinator) checkQuarantinedStores(s *survey, plan *Plan) error {
 // mayHaveReplica reports whether store, which holder has quarantined, may have a replica of group that no other
 // replica has replaced.
 func (s *survey) mayHaveReplica(holder *server, store *protocol.QuarantinedStore, group *protocol.Group) bool {
+	// A store runs replicas only under the genesis in its record, even if the map has assigned it one. 0 is unknown.
+	if (store.GenesisId != 0) && (s.view.GenesisID() != 0) && (store.GenesisId != s.view.GenesisID()) {
+		return false
+	}
 	isOnStore := func(member *protocol.Replica) bool {
 		if store.StoreId != 0 {
 			return member.StoreId == store.StoreId

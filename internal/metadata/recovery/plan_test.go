@@ -35,6 +35,17 @@ func TestQuarantinedStoreMayHavePassiveReplica(t *testing.T) {
 	}
 }
 
+// A recovery may choose an empty store that then joins a concurrent genesis, and is quarantined for that.
+func TestQuarantinedStoreOfAnotherGenesisHasNoReplica(t *testing.T) {
+	const genesisID, storeID = 7, 1
+	s := &survey{view: clustermap.New(&protocol.ClusterMap{GenesisId: genesisID})}
+	group := &protocol.Group{Replicas: []*protocol.Replica{{StoreId: storeID}}}
+	for storeGenesisID, expected := range map[uint64]bool{genesisID: true, 0: true, genesisID + 1: false} {
+		store := &protocol.QuarantinedStore{StoreId: storeID, GenesisId: storeGenesisID}
+		require.Equal(t, expected, s.mayHaveReplica(&server{}, store, group), "genesis ID %d", storeGenesisID)
+	}
+}
+
 func TestReplacedReplicaDoesNotDisplaceLaterDivergedSurvivorSilently(t *testing.T) {
 	newReplica := func(name string, report *protocol.ReplicaReport) replica {
 		return replica{report, &server{name: name, GetReplicasResponse: &protocol.GetReplicasResponse{}}}
