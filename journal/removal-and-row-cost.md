@@ -3,7 +3,7 @@
 ## Problem
 
 On 16 metadata servers, a burst of 640 runs publishes 1.2 million files, and another removes as many. The applier took 19 to 46% of the servers'
-CPU time in the fleet's profiles, with [sibling groups](shard-layout.md). `rm --recursive` of a run three directories deep took 15 sequential round trips.
+CPU time in the fleet's profiles, with [sibling groups](sibling-groups.md). `rm --recursive` of a run three directories deep took 15 sequential round trips.
 
 ## A removal's fences
 
@@ -64,6 +64,8 @@ state comparisons; that explains only a part of it, and it did not recur.
 - **Shared messages.** They are overwritten for each member, after `setRow` has encoded them or `NewMemberResult` has taken their fields. Nothing else keeps a pointer to them.
 - **A moved iterator.** It shows the database at its creation. That follows the confirmation of all shards of the request, which waits until each has applied its acknowledged writes.
   Each shard's seal is still checked, and its leadership again after the scan. The iterator keeps its first error across moves.
+
+A reviewer (a model) has read these arguments and that of the fences, and found no error. Replicas of v0.5.0 and of this build agreed under publishes and removals.
 
 ## What remains, and what was not built
 

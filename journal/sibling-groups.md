@@ -104,6 +104,8 @@ and a mirror in either direction. Its gateway cannot register. Its `du`, `status
 
 **The models still apply.** `rewrite.pml` has one pack in one shard, and `old_disk.pml` and `witness_change.pml` have no keys. None depends on which shard a key has.
 
+A reviewer (a model) has read this argument and found no error, also in an upgrade from v0.5.0 with restores of backups from before and after the change of the layout.
+
 ## Tests
 
 `TestKeyHashIsUnchanged` pins the format, and `TestNumberedSiblingsShareALogEntry` counts the gain. `TestRollingUpgrade` runs v0.5.0 against both kinds of bucket.
