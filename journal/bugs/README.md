@@ -143,6 +143,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`publish` accepted files that a restore had made unreadable during the call](publish-accepts-files-lost-by-restore.md)
 - [`publish --in-place` committed the files of a killed `publish`](in-place-commits-interrupted-publish.md)
 - [`publish` exited with 130 or 6 after the commit of its manifest](publish-denies-committed-manifest.md)
+- [A stalled `publish` exited with 1 instead of 6](expired-member-part-exit-code.md)
 - [`publish --until` exited if its share failed after the marker](until-exits-at-share-outage.md)
 - [`publish --until` missed a marker below a trailing `**`](until-misses-marker-below-trailing-glob.md)
 - [`publish` panicked for an empty directory argument](publish-panics-for-empty-directory.md)

@@ -189,5 +189,6 @@ func (u *RunUpload) uploadPart(
 		return nil, ErrFileChanged
 	}
 	part.Number = planned.number
-	return part, u.client.finishPart(ctx, t, uploadID, part, ErrUnavailable)
+	err = u.client.finishPart(ctx, t, uploadID, part, ErrUnavailable)
+	return part, convertWriteError(err, writeState{ownsPart: true})
 }
