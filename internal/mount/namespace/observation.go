@@ -5,23 +5,28 @@ import (
 	"time"
 )
 
-// minAnswerLifetime is how long after its arrival the result of a slow request is shown, by the kernel too.
-// Without it, a path whose requests take longer than its maximum age would need them for each system call.
-const minAnswerLifetime = 100 * time.Millisecond
-
 // freshness selects the observations that a call may use.
 type freshness struct {
-	// An observation must have started after minStartTime, or have succeeded after minEndTime unless that is zero.
-	minStartTime, minEndTime time.Time
+	// An observation must have started after minStartTime, or have succeeded after minEndTime and by maxEndTime.
+	minStartTime, minEndTime, maxEndTime time.Time
 }
 
 func requirePresentState() freshness { return freshness{minStartTime: time.Now()} }
 
 // allowAge is for a result that the kernel caches for kernelTimeout. That then ends within maxAge of the start of each
-// request, or within minAnswerLifetime of its end.
+// request, or of the call.
 func allowAge(maxAge, kernelTimeout time.Duration) freshness {
-	expiry := time.Now().Add(kernelTimeout)
-	return freshness{minStartTime: expiry.Add(-maxAge), minEndTime: expiry.Add(-minAnswerLifetime)}
+	return freshness{minStartTime: time.Now().Add(kernelTimeout - maxAge)}
+}
+
+// allowOuterDirectoryAge is only for a directory that is not inside a run. It also accepts what the kernel would still
+// have in its cache if outerKernelTimeout were MaxKernelTimeout. Otherwise a path whose requests take longer than
+// maxNameAge would need them for each system call.
+func allowOuterDirectoryAge() freshness {
+	required := allowAge(maxNameAge, outerKernelTimeout)
+	required.maxEndTime = time.Now()
+	required.minEndTime = required.maxEndTime.Add(outerKernelTimeout - MaxKernelTimeout)
+	return required
 }
 
 // observationCache shares the recent results of requests. Only a load changes the value of a key, and it has at most
@@ -64,7 +69,7 @@ func (o *observation[Value]) satisfies(required freshness) bool {
 	if o == nil {
 		return false
 	}
-	isLatelyAnswered := (o.err == nil) && !required.minEndTime.IsZero() && o.endTime.After(required.minEndTime)
+	isLatelyAnswered := (o.err == nil) && o.endTime.After(required.minEndTime) && !o.endTime.After(required.maxEndTime)
 	return isLatelyAnswered || o.startTime.After(required.minStartTime)
 }
 

@@ -22,8 +22,9 @@ type refreshPlan[Value any] struct {
 }
 
 // computeInterval returns the time between the starts of requests that each arrive before their predecessor expires.
+// Its minimum bounds the load, and is the period for which allowOuterDirectoryAge accepts a slow request's result.
 func (p refreshPlan[Value]) computeInterval(requestDuration time.Duration) time.Duration {
-	return max((p.maxAge-p.kernelTimeout-requestDuration)*3/4, minAnswerLifetime-p.kernelTimeout)
+	return max((p.maxAge-p.kernelTimeout-requestDuration)*3/4, MaxKernelTimeout-p.kernelTimeout)
 }
 
 // refreshAhead records one use of key. While requests are slow, it sends the next ones before they are needed.

@@ -158,7 +158,7 @@ func TestRefreshesDelayNoChange(t *testing.T) {
 					}
 					change()
 					// A slow request lasts longer than maxAge by itself.
-					deadline := time.Now().Add(max(maxAge, delay+minAnswerLifetime))
+					deadline := time.Now().Add(max(maxAge, delay+MaxKernelTimeout))
 					for time.Now().Before(deadline) {
 						countEntries()
 						time.Sleep(time.Millisecond)
