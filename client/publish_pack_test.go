@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -198,6 +199,27 @@ func TestPackIsStagedAgainAfterItsAttemptHasExpired(t *testing.T) {
 		run, err := f.publishWithInterception(t, files, protocol.Method_PROPOSE, "inline", delayCommit)
 		require.NoError(t, err)
 		require.Equal(t, 1, countEntries(run))
+		f.requireDownload("run", files)
+	})
+}
+
+func TestPartOfARunUploadIsStagedAgainAfterItHasExpired(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.StageTimeout.Duration = 5 * time.Second }
+	runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+		creator := f.newClientWithGrants("creator", admin.Grant{Bucket: bucket, CanCreate: true})
+		files := fstest.MapFS{"reads": {Data: testutil.GenerateBytes(1 << 20)}}
+		isolateOnce := sync.OnceFunc(func() {
+			f.Network.Isolate("creator")
+			time.AfterFunc(20*time.Second, f.Network.Heal)
+		})
+		// The bytes of a stripe are reported before its part is finished.
+		options := client.PublishOptions{Progress: func(progress client.Progress) {
+			if progress.DoneBytes > 0 {
+				isolateOnce()
+			}
+		}}
+		_, err := creator.Publish(f.ctx, writeRun(t, files), bucket, "run", options)
+		require.NoError(t, err)
 		f.requireDownload("run", files)
 	})
 }

@@ -50,6 +50,8 @@ The [argument for batched reads](batched-reads.md#why-it-is-safe) holds unchange
 **With 3,000 clients and 256 shards,** a run of up to 65,536 files has each shard confirmed once, instead of once for each window, unless that shard's files exceed a window.
 A client dials at most 32 storage servers ahead for a window, and all leaders only if its manifest has 8 KiB for each of them. A storage server keeps at most 32 MiB for its arena.
 
+A reviewer (a model) has read these arguments and the arena, and found no error, also with a build that overwrites each released buffer.
+
 ## What failed
 
 | Attempt | Result |

@@ -68,6 +68,8 @@ directly after `CommitMembers` has committed every file. It could then notice on
 
 **A pack that is staged again** is read again, with new keys, and must have the same checksums.
 
+A reviewer (a model) has read this argument and found no error, also with nested publishers and removers that raced while they and the metadata servers were paused.
+
 ## What failed, and what is left
 
 | Attempt | Result |

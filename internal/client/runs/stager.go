@@ -197,14 +197,18 @@ func (s *stager) readPackedFile(ctx context.Context, file ManifestFile, content 
 	return file.Checksum, err
 }
 
-// stageLargeFile repeats stageParts if the file's upload is lost.
+// stageLargeFile repeats stageParts if the file's upload is lost, or an unfinished part has expired.
 func (s *stager) stageLargeFile(ctx context.Context, file ManifestFile, isGrowing bool, addBytes func(int64)) error {
 	err := s.stageParts(ctx, file, isGrowing, addBytes)
-	for lossCount := 1; errors.Is(err, objectio.ErrUploadNotFound) && (lossCount <= maxLostUploadCount); lossCount++ {
+	for lossCount := 1; isUploadOrPartLost(err) && (lossCount <= maxLostUploadCount); lossCount++ {
 		// The first try has reported some of the file's bytes.
 		err = s.stageParts(ctx, file, isGrowing, nil)
 	}
 	return err
+}
+
+func isUploadOrPartLost(err error) bool {
+	return errors.Is(err, objectio.ErrUploadNotFound) || errors.Is(err, objectio.ErrInvalidPart)
 }
 
 // stageParts is objectio.RunUpload.StageParts. With isGrowing, the file gets no entry.
