@@ -208,7 +208,7 @@ func (s *stager) stageLargeFile(ctx context.Context, file ManifestFile, isGrowin
 }
 
 func isUploadOrPartLost(err error) bool {
-	return errors.Is(err, objectio.ErrUploadNotFound) || errors.Is(err, objectio.ErrInvalidPart)
+	return errors.Is(err, objectio.ErrUploadNotFound) || errors.Is(err, objectio.ErrAttemptExpired)
 }
 
 // stageParts is objectio.RunUpload.StageParts. With isGrowing, the file gets no entry.
