@@ -118,14 +118,17 @@ func TestBusyWatchersOfRunsShareRepliesAndALoneRunIsNotDelayed(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		requireCounts(runCount, runCount/4)
-		f.publishManifests("lone-%d", 1)
-		time.Sleep(10 * time.Millisecond)
-		requireCounts(1, 1)
+		// No pause follows a lone run.
+		for _, prefixFormat := range []string{"lone-%d", "next-%d"} {
+			f.publishManifests(prefixFormat, 1)
+			time.Sleep(10 * time.Millisecond)
+			requireCounts(1, 1)
+		}
 	})
 }
 
 func TestFilesDisplaceNoManifestFromTheChangeLog(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
 		cursor := f.startWatcher(f.store, client.WatchOptions{RunsOnly: true, SkipExisting: true}).GetCursor()
 		manifests := f.publishManifests("run-%d", 1)
 		f.putEmptyPacks(f.NewObjectClient("publisher"), "files/%03d"+strings.Repeat("k", 1000), 300)
