@@ -43,10 +43,13 @@ A load that a refresh has overtaken may describe an earlier state, and is treate
 **Locations.** A walk uses a lookup for at most 10 s or half a read lease, and each read still checks its lease and the manifest's checksum. A file that a batch does not deliver is opened by itself.
 
 **The page cache.** `FUSE_NOTIFY_STORE` had been rejected because it can wait for a page that a read has locked. It now precedes the reply to every open of its node, so no read exists.
+It is used [only from Linux 6.12](bugs/mount-stored-uninitialized-pages.md).
 
 **Cost.** Nothing is refreshed while requests take under 10 ms. Otherwise each reader of a run adds up to 13 lookups a second for each directory of its path, for three round trips after its last call,
 and at most two listings of each nearby segment for each directory that it lists. A key has at most 8 requests in flight. A listing asks every metadata server, and reads 2,250 keys in all.
 So 3,000 readers on 256 shards send at most 10 listings a second each for one to three segments, and only while they list directories. An idle mount sends nothing more.
+
+**Review.** A model that had not written the code read this argument, and found the two bugs that it links. In 30 replacements of a run under three readers of a real mount, none got bytes of another version.
 
 ## What failed, and what remains
 

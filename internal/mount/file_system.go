@@ -168,6 +168,11 @@ func (s *fileSystem) storeFetchedContent(nodeID uint64, file *namespace.File) {
 		// Read fills the cache on disk.
 		return
 	}
+	// Before Linux 6.11, the last page's bytes after the end of the file may stay uninitialized, and a mapping shows
+	// them (CVE-2024-44947). Protocol 7.41 came with Linux 6.12.
+	if !s.server.KernelSettings().SupportsVersion(7, 41) {
+		return
+	}
 	// After a failure, the kernel reads the missing pages.
 	_ = s.server.InodeNotifyStoreCache(nodeID, 0, file.ReadFetchedContent())
 }

@@ -215,8 +215,21 @@ func testFetchedFileNeedsNoRead(f *fixture) {
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
 		uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency)))
 	require.Zero(f, errno)
-	require.Equal(f, [2]byte{1, 1}, residency)
+	if isKernelAtLeast(f, 6, 12) {
+		require.Equal(f, [2]byte{1, 1}, residency)
+	}
 	require.Equal(f, content, mapping)
+	lastPageTail := unsafe.Slice(&mapping[0], 2*os.Getpagesize())[len(content):]
+	require.Equal(f, make([]byte, len(lastPageTail)), lastPageTail)
+}
+
+func isKernelAtLeast(f *fixture, minMajorVersion, minMinorVersion int) bool {
+	var system unix.Utsname
+	require.NoError(f, unix.Uname(&system))
+	var majorVersion, minorVersion int
+	_, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &majorVersion, &minorVersion)
+	require.NoError(f, err)
+	return (majorVersion > minMajorVersion) || ((majorVersion == minMajorVersion) && (minorVersion >= minMinorVersion))
 }
 
 func testTermination(f *fixture) {
