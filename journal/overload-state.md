@@ -65,7 +65,7 @@ On a fleet of virtual machines, the metadata servers held 184 elections in 30 s 
 
 | Cause | Evidence | Change | Effect |
 |---|---|---|---|
-| The longest queue moves | On real processes, peers reported 1 to 11 ms when idle, and 35 to 94 ms under load | Beside busy peers, a delay must last 6 s for a degradation, and 16 s for the slow mark | In a simulation in which six servers take turns, no election instead of 22 to 36. The first part alone left 12 to 16. |
+| The longest queue moves | On real processes, peers reported 1 to 11 ms when idle, and 35 to 94 ms under load | **Reverted:** beside busy peers, a delay had to last 6 s for a degradation, and 16 s for the slow mark | In a simulation in which six servers take turns, no election instead of 22 to 36. The first part alone left 12 to 16. |
 | Steal time | Servers with 50% were found late or never, and released once they led nothing | 30% over 2 s, and twice the peers', degrades a server | In the next fleet run, the two servers with the most steal time led nothing throughout. |
 | Short steal time | In that run, most other handovers began with link delays under 20 ms, and many ended after 15 s | The start also needs a delay of 20 ms | The next two series still had 7 and 8 handovers, all with over 30% steal time |
 | A slow processor | Its server looked healthy without leaderships, and got them back after 30 s. Ten changes of the marks moved 372 leaderships | A mark whose delay ends at once lasts 4 min, and a quarter of the servers may be marked instead of an eighth | In the next two series, the marks moved 190 and 296 leaderships. A new control leader still cleared them after 30 s; that correction was not measured on the fleet |
@@ -75,6 +75,17 @@ A process that shares a core with a busy loop did not reproduce any handover, so
 
 **Safety.** As [before](gray-failures.md#safety), these flags only select the targets of transfers and the time of a request to the witnesses. The cost is one read of `/proc/stat` every 0.5 s on each metadata server, and nothing for clients or shards.
 
-**Price.** A server that loses packets beside busy peers keeps its leaderships longer. In a simulation with round trips of 24 ms, that was 17 to 22 s instead of 2.4 at a loss of 30%, and 17 to 20 s instead of 10 at 20%. Up to seven servers share one slow mark, so a second slow server may wait 4 min for it. A leader that is silent for 400 ms is still replaced by an election.
+**Price.** Up to seven servers share one slow mark, so a second slow server may wait 4 min for it.
 
-**Review.** A model that had not written these changes read the argument, and found no unsafe case. It measured the price above. A score that one prompt check does not reset left most of those handovers above 13 s, and was not kept.
+**Why the longer thresholds were reverted.** They [broke the promised handover of a lossy server](bugs/busy-peers-delay-handover.md). The simulation has six servers, round trips of 24 ms and a writer.
+
+| Rule beside busy peers | Handover at a loss of 30% | Elections while six servers take turns at a delay of 140 ms |
+|---|---|---|
+| 6 s, and 16 s for the slow mark | 17 to 22 s; none of 60 runs under 8 s | 0 |
+| The same, but 0.4 s for a delay of 200 ms or more | 7.6 s or more in all 20 runs | not measured |
+| **0.4 s and 8 s, as beside prompt peers** | median 2.6 s; 5 of 66 runs took 8 s or more | 22 to 36 |
+
+The size of the delay does not separate the causes. Two retransmissions make a round trip of 174 ms, and beside the real peers' 35 to 94 ms an outlier's queue starts at 140 to 376 ms.
+So a saturated cluster again moves leaderships after its longest queue, limited by the doubling recovery periods. The fleet's figures above were measured with the longer thresholds.
+
+**Review.** A model that had not written these changes read the argument, and found no unsafe case. It measured the 17 to 22 s. A score that one prompt check does not reset left most of those handovers above 13 s, and was not kept.

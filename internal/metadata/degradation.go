@@ -25,13 +25,8 @@ const (
 	outlierDelayFactor = 4
 	// It becomes degraded after outlierCheckCount consecutive checks, in which peers can report a congestion.
 	outlierCheckCount = 4
-	// The peers count as busy for busyPeerRetention after one that is not degraded has reported over minOutlierDelay.
-	// The longest queue of a saturated cluster moves between its servers, and a handover would only move it again.
-	// So beside busy peers it takes busyOutlierCheckCount consecutive checks.
-	busyPeerRetention     = 15 * time.Second
-	busyOutlierCheckCount = 60
 	// A server is also an outlier while its steal time is at least minOutlierStealPercent, and outlierStealFactor times
-	// that of its median peer. Unlike a queue, that does not move with the leaderships, so busy peers do not matter.
+	// that of its median peer. That does not move with the leaderships, so the peers' delays do not matter.
 	// It starts a degradation only together with minOutlierDelay, since a server with spare capacity absorbs it.
 	minOutlierStealPercent = 30
 	outlierStealFactor     = 2
@@ -56,8 +51,6 @@ type degradationDetector struct {
 	recoveryPeriod          time.Duration
 	// recoveryTime is when the present or the last degradation ends.
 	recoveryTime time.Time
-	// busyPeerTime is that of the last check at which a peer was busy.
-	busyPeerTime time.Time
 }
 
 // checkLinks must be called once per linkCheckInterval.
@@ -68,15 +61,12 @@ func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *
 	for _, link := range links {
 		persistentDelays = append(persistentDelays, link.PersistentDelay)
 		peakDelays = append(peakDelays, link.PeakDelay)
-		peerDelay := time.Duration(link.PeerHealth.GetPeakDelayUs()) * time.Microsecond
 		if link.PeerHealth != nil {
-			peerDelays = append(peerDelays, peerDelay)
+			peerDelays = append(peerDelays, time.Duration(link.PeerHealth.PeakDelayUs)*time.Microsecond)
 			peerStealPercents = append(peerStealPercents, link.PeerHealth.StealPercent)
 		}
 		if link.PeerHealth.GetIsDegraded() {
 			degradedPeerCount++
-		} else if peerDelay > minOutlierDelay {
-			d.busyPeerTime = now
 		}
 	}
 	slices.Sort(peerDelays)
@@ -85,18 +75,13 @@ func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *
 	isDelayed := hasReports && (d.delay > max(minOutlierDelay, outlierDelayFactor*peerDelays[len(peerDelays)/2]))
 	isStarved := hasReports && (d.isDegraded || (d.delay > minOutlierDelay)) &&
 		(d.stealPercent >= max(minOutlierStealPercent, outlierStealFactor*computeLowerMedian(peerStealPercents)))
-	hasLocalCause := isStarved || d.isRefusingReads
-	if isDelayed || hasLocalCause {
+	if isDelayed || isStarved || d.isRefusingReads {
 		d.consecutiveOutlierCount++
 	} else {
 		d.consecutiveOutlierCount = 0
 	}
 	isWithinLimit := serversPerDegradedServer*(degradedPeerCount+1) <= len(links)+1
-	requiredCheckCount := outlierCheckCount
-	if (now.Sub(d.busyPeerTime) < busyPeerRetention) && !d.isDegraded && !hasLocalCause {
-		requiredCheckCount = busyOutlierCheckCount
-	}
-	if (d.consecutiveOutlierCount >= requiredCheckCount) && (d.isDegraded || isWithinLimit) {
+	if (d.consecutiveOutlierCount >= outlierCheckCount) && (d.isDegraded || isWithinLimit) {
 		d.extendDegradation(now)
 	}
 	d.isDegraded = now.Before(d.recoveryTime)

@@ -52,4 +52,6 @@ func TestDegradationNeedsHealthyPeersAndBacksOff(t *testing.T) {
 	require.False(t, isDegradedAfter(maxDegradedPeriod, promptLinks))
 	require.True(t, isDegradedAfter(time.Second, lateLinks))
 	require.False(t, isDegradedAfter(minDegradedPeriod, promptLinks))
+	linksToBusyPeers := newLinks(2, 130*time.Millisecond, &protocol.LinkHealth{PeakDelayUs: 30_000})
+	require.True(t, isDegradedAfter(4*linkCheckInterval, linksToBusyPeers))
 }

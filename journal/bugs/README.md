@@ -314,6 +314,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Beside a full metadata server, an emptied one stopped all writes](full-replica-blocks-rebuild.md)
 - [A shard that had just become full left puts with an unknown outcome](full-shard-refuses-retry.md)
 - [A slow metadata server kept the groups of a degraded one](slow-server-keeps-degraded-groups.md)
+- [Beside busy peers, a lossy metadata server kept its leaderships for 20 s](busy-peers-delay-handover.md)
 - [A hung metadata disk held requests that the next leader could answer](hung-metadata-disk-holds-requests.md)
 - [A metadata server with a hung disk was never replaced](hung-metadata-disk-is-never-replaced.md)
 - [A leader whose disk reads hung kept its shards](hung-reads-keep-leadership.md)

@@ -3,7 +3,6 @@ package metadata_test
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -160,26 +159,43 @@ func (f *fixture) setRaftDelay(node *simcluster.Node, delay time.Duration) {
 	}
 }
 
-func TestBusyServersHandOverOnlyForLastingDelay(t *testing.T) {
-	const busyDelay, outlierDelay = 12 * time.Millisecond, 140 * time.Millisecond
-	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 6, 48 }
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+// runLossyServerTrial reports whether a server beside busy peers is degraded and leads nothing after lossDuration.
+func runLossyServerTrial(t *testing.T, lossDuration time.Duration) (hasHandedOver bool) {
+	const busyDelay, lossProbability = 12 * time.Millisecond, 0.3
+	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 6, 12 }
+	simulate := func(t *testing.T, f *fixture) {
 		f.waitForPreferredLeaders()
 		nodes := f.listMetadataNodes()
 		for _, node := range nodes {
 			f.setRaftDelay(node, busyDelay)
 		}
 		time.Sleep(2 * time.Second)
-		initialElectionCount := f.countElections()
-		for _, node := range slices.Concat(nodes, nodes) {
-			f.setRaftDelay(node, outlierDelay)
-			time.Sleep(3 * time.Second)
-			f.setRaftDelay(node, busyDelay)
-		}
-		require.Equal(t, initialElectionCount, f.countElections())
-
-		f.setRaftDelay(nodes[0], outlierDelay)
-		f.waitForLedCount(nodes[0], 10*time.Second, func(count float64) bool { return count == 0 })
-		require.Equal(t, []string{nodes[0].Config.Name}, f.listDegradedNodes())
+		lossy := nodes[0]
+		require.Positive(t, f.readMetric(lossy, "cpstore_raft_led_groups"))
+		stopWriting := f.startWriting()
+		f.Network.SetPacketLoss(lossy.Config.Name, lossProbability)
+		time.Sleep(lossDuration)
+		hasHandedOver = (f.readMetric(lossy, degradedMetric) > 0) &&
+			(f.readMetric(lossy, "cpstore_raft_led_groups") == 0)
+		f.Network.SetPacketLoss(lossy.Config.Name, 0)
+		stopWriting()
+	}
+	// runSimulation calls t.Parallel, so only the outer subtest waits for it.
+	t.Run("trial", func(t *testing.T) {
+		t.Run("simulation", func(t *testing.T) { runSimulation(t, configure, simulate) })
 	})
+	return hasHandedOver
+}
+
+// The losses are random, and 6 in 10 handovers take longer than lossDuration. So one trial must succeed,
+// which none does if busy peers extend the detection.
+func TestLossyServerHandsOverBesideBusyPeers(t *testing.T) {
+	const lossDuration, maxTrialCount = 2500 * time.Millisecond, 30
+	t.Parallel()
+	for range maxTrialCount {
+		if runLossyServerTrial(t, lossDuration) {
+			return
+		}
+	}
+	t.Fatalf("none of %d trials had a handover within %s", maxTrialCount, lossDuration)
 }

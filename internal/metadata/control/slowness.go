@@ -13,9 +13,6 @@ const (
 	slowDelayFactor = 4
 	// A server is slow once it was delayed in slowScore more of the recent observations than it was not.
 	slowScore = 4
-	// busySlowScore applies instead while the median exceeds minSlowDelay. The longest queue of a saturated cluster
-	// moves between its servers, and a mark would only move it again.
-	busySlowScore = 12
 	// It stays slow until it has not been delayed for its recovery period. Its own load may have been the cause, so the
 	// period doubles if it becomes slow again within maxRecoveryPeriod.
 	minRecoveryPeriod = 30 * time.Second
@@ -62,8 +59,7 @@ func (t *slownessTracker) observeSlowNodes(
 	hasMissedSamples := now.Sub(t.updatedAt) > maxObservationGap
 	t.updatedAt = now
 	t.slowNodeIDs = map[protocol.NodeID]bool{}
-	medianDelay := computeMedianDelay(observed)
-	maxDelay := max(minSlowDelay, slowDelayFactor*medianDelay)
+	maxDelay := max(minSlowDelay, slowDelayFactor*computeMedianDelay(observed))
 	for _, node := range nodes {
 		if node.Role != protocol.Role_ROLE_METADATA {
 			continue
@@ -75,11 +71,7 @@ func (t *slownessTracker) observeSlowNodes(
 			t.records[node.Id].delayedAt = now
 		}
 		isDelayed := getReplicationDelay(observed.nodes[node.Id]) > maxDelay
-		maxScore := slowScore
-		if (medianDelay > minSlowDelay) && !node.IsSlow {
-			maxScore = busySlowScore
-		}
-		t.slowNodeIDs[node.Id] = t.records[node.Id].addSample(node.IsSlow, isDelayed, maxScore, now)
+		t.slowNodeIDs[node.Id] = t.records[node.Id].addSample(node.IsSlow, isDelayed, now)
 	}
 	return t.slowNodeIDs
 }
@@ -98,7 +90,7 @@ func computeMedianDelay(observed *observation) time.Duration {
 	return delays[(len(delays)-1)/2]
 }
 
-func (r *slownessRecord) addSample(isMarked, isDelayed bool, maxScore int, now time.Time) (isSlow bool) {
+func (r *slownessRecord) addSample(isMarked, isDelayed bool, now time.Time) (isSlow bool) {
 	if isMarked && !r.isMarked {
 		r.markStartTime = now
 		r.recoveryPeriod = min(2*r.recoveryPeriod, maxRecoveryPeriod)
@@ -111,9 +103,9 @@ func (r *slownessRecord) addSample(isMarked, isDelayed bool, maxScore int, now t
 		r.markedAt = now
 	}
 	if isDelayed {
-		r.score = min(r.score+1, maxScore)
+		r.score = min(r.score+1, slowScore)
 	} else {
-		r.score = max(min(r.score, maxScore)-1, 0)
+		r.score = max(r.score-1, 0)
 	}
 	// One delayed sample does not restart the recovery period.
 	if r.score > 1 {
@@ -123,7 +115,7 @@ func (r *slownessRecord) addSample(isMarked, isDelayed bool, maxScore int, now t
 	if r.delayedAt.Sub(r.markStartTime) < loadDelayDuration {
 		recoveryPeriod = max(recoveryPeriod, loadRecoveryPeriod)
 	}
-	return r.score == maxScore || (isMarked && now.Sub(r.delayedAt) < recoveryPeriod)
+	return r.score == slowScore || (isMarked && now.Sub(r.delayedAt) < recoveryPeriod)
 }
 
 // markSlowNodes keeps the marks of slowNodeIDs, and adds as many as the limit allows.

@@ -32,8 +32,6 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 	}
 	require.Empty(t, reportDelays(time.Minute, 19, 1, 1, 1, 1), "below minSlowDelay")
 	require.Empty(t, reportDelays(time.Minute, 400, 100, 150, 120, 90), "all are congested")
-	require.Empty(t, reportDelays(10*time.Second, 400, 30, 30, 30, 30), "the longest queue of busy servers")
-	require.Empty(t, reportDelays(time.Minute, 1, 1, 1, 1, 1))
 	require.Empty(t, reportDelays(3*time.Second, 900, 1, 1, 1, 1), "one pause")
 	require.Empty(t, reportDelays(time.Minute, 1, 1, 1, 1, 1))
 	for _, recoveryPeriod := range []time.Duration{minRecoveryPeriod, 2 * minRecoveryPeriod, 4 * minRecoveryPeriod} {
@@ -44,7 +42,7 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 	}
 	require.Len(t, reportDelays(time.Minute, 1, 150, 150, 1, 1), 1, "the limit of slow servers")
 	require.Empty(t, reportDelays(time.Hour, 1, 1, 1, 1, 1))
-	require.Equal(t, []protocol.NodeID{1}, reportDelays(15*time.Second, 400, 30, 30, 30, 30), "a lasting delay")
+	require.Equal(t, []protocol.NodeID{1}, reportDelays(10*time.Second, 400, 30, 30, 30, 30), "beside busy peers")
 	require.NotEmpty(t, reportDelays(loadRecoveryPeriod, 1, 1, 1, 1, 1), "the delay has ended with the leaderships")
 	tracker = newObserver().slowness
 	require.NotEmpty(t, reportDelays(loadRecoveryPeriod, 1, 1, 1, 1, 1), "a new control leader")
