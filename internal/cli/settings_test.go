@@ -15,6 +15,7 @@ func TestSettingsChangesTheCodingAndStatusShowsTheProgress(t *testing.T) {
 		require.Contains(t, f.runCommand(exitFailure, "settings", "--replica-count", "1").stderr, "--force")
 
 		f.runCommand(exitSuccess, "settings", "--inline-limit", "0")
+		time.Sleep(time.Second) // The put may get its map from a follower, which applies the change later.
 		f.runCommand(exitSuccess, "put", "-", "runs/key")
 		output := f.runCommand(exitSuccess, "settings", "--coding", "3+3", "--replica-count", "1", "--force").stdout
 		require.Subset(t, strings.Split(output, "\n"),
