@@ -28,6 +28,19 @@ servers lost power during 32 concurrent puts of 128 MiB. Each server had been wr
 The 51 objects acknowledged before the power loss and the 32 acknowledged after it matched their sources byte for byte.
 No fragment needed a repair, and `fsck --verify-data` was clean.
 
+## After the speed changes of v0.6.0
+
+A tester (a model) also checked histories with a separate checker: 5 metadata servers, 28 storage servers under 14 machine labels, 256 shards, 8+3, object layout 3 and TLS, as processes on one machine.
+The load had single keys, racing publishes and removals of numbered files, `--until`, waiting downloads, mounts and 206 watchers of one bucket. The faults were kills, pauses and partitions.
+
+| Commit | Run | Records or checked operations | Faults | Violations |
+|---|---|---|---|---|
+| `0a98d7af` | that checker, default settings, 3 min | 140,802, about half of them watch events | 53 | 0 |
+| `eaea0254` | the same for 7 min, and with short timers for 5 min | 310,941, likewise | 182 | 0 |
+| `eaea0254` | `FIRST_SEED=92007 LOCAL_SEEDS=4 SIMULATED_SEEDS=6 make faults` | 331,188 | 246 | 0 |
+
+Earlier runs of that checker found two wrong exit codes of `publish`: [after the manifest's commit](bugs/publish-denies-committed-manifest.md), and [for an expired part](bugs/expired-member-part-exit-code.md).
+
 ## The workload in detail
 
 Four clients make native calls, and one call in five goes to a random one of two gateways. Timeouts range from a
