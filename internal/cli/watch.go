@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -119,17 +120,26 @@ func (a *application) runWatch(
 }
 
 // cancelAtBrokenPipe returns a context that ends with the cause EPIPE once the output has no reader.
+// The caller may close the output once the returned function has returned.
 func (a *application) cancelAtBrokenPipe(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
+	// waitForOutputError cannot be cancelled, so the returned function waits only for a check in progress.
+	var checkMutex sync.Mutex
 	go func() {
 		for async.Sleep(ctx, pipeCheckInterval) == nil {
 			waitForOutputError(a.stdout)
-			if isBrokenPipe(a.stdout) {
+			checkMutex.Lock()
+			if (ctx.Err() == nil) && isBrokenPipe(a.stdout) {
 				cancel(syscall.EPIPE)
 			}
+			checkMutex.Unlock()
 		}
 	}()
-	return ctx, func() { cancel(nil) }
+	return ctx, func() {
+		checkMutex.Lock()
+		defer checkMutex.Unlock()
+		cancel(nil)
+	}
 }
 
 // startWatcher waits through an outage, unless another try would move the start of a watch with SkipExisting.

@@ -213,6 +213,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [watch --runs reported a copy whose files were missing or wrong](watch-trusts-version-numbers.md)
 - [watch --runs skipped a run from before the upgrade that had lost a file](watch-skips-earlier-runs.md)
 - [A printing watch moved a trigger's cursor past an undelivered run](printing-watch-takes-no-lock.md)
+- [A watch could poll its output after the command had returned](watch-polls-closed-output.md)
 - [A webhook dropped `Host`, sent comments, and retried on a dead connection](webhook-drops-host.md)
 - [The children of a trigger outlived `--try-timeout`](trigger-child-outlives-timeout.md)
 
