@@ -188,6 +188,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The fleet's tail: three releases on the same machines](fleet-comparison.md)
 - [Where the time of the main job goes on a fleet](time-of-a-run.md)
 - [The main job at full size, with watchers](main-job-at-full-size.md)
+- [Bringing the main job near the limit](main-job-speed.md)
 - [What the fixes of v0.6.0 cost](cost-of-fixes.md)
 - [Costs that are products, on the way to 24,000 disks](thousand-servers.md)
 - [A compact map, cached on disk](client-map.md)

@@ -479,3 +479,30 @@ ran on the same machines.
 - An operation writes 27 KiB, so cpstore writes about 550 MiB/s. That is 45% of the 1,214 (1,143–1,322) MiB/s that `fio` writes in 30 s.
   Such a disk [allows a burst, and then slows to about 500 MiB/s](disk-bound.md).
 - At this rate, **puts miss their p99 limit** of 50 ms.
+
+## Whole runs with v0.5.0 and v0.4.0
+
+The method is that of the [present table](../docs/reference/run-performance.md#whole-runs).
+
+| Shape | Release | `publish` | `verify` | `download` | `--include` | 20 gets, or 256 MiB | `rm` | CPU | Raw space at 4+2 |
+|---|---|---|---|---|---|---|---|---|---|
+| `Tiles` | v0.5.0 | 1.23 (1.14–1.42) | 0.44 (0.35–0.45) | 1.38 (1.15–1.56) | 0.18 (0.14–0.18) | 0.50 (0.41–0.52) | 0.31 (0.27–0.33) | 18.6 (17.1–21.5) | 1.51 |
+| | v0.4.0 | 2.83 (2.62–3.60) | 0.92 (0.83–1.08) | 3.06 (2.91–3.10) | 0.39 (0.34–0.42) | 0.47 (0.44–0.51) | 1.61 (1.50–1.61) | 46.7 (45.5–55.4) | 2.41 |
+| `Chunks` | v0.5.0 | 1.21 (1.17–1.35) | 0.39 (0.39–0.43) | 1.76 (1.56–1.77) | 0.58 (0.56–0.58) | 0.50 (0.38–0.51) | 0.31 (0.27–0.31) | 20.6 (18.8–21.6) | 1.52 |
+| | v0.4.0 | 2.87 (2.59–3.53) | 0.84 (0.79–1.12) | 3.86 (3.57–3.96) | 0.72 (0.59–0.82) | 0.51 (0.45–0.58) | 1.65 (1.62–1.98) | 50.8 (47.2–58.5) | 2.56 |
+| `Uniform8KiB` | v0.5.0 | 1.87 (1.75–1.91) | 0.51 (0.50–0.58) | 2.72 (2.42–2.78) | 0.28 (0.25–0.30) | 0.47 (0.40–0.47) | 1.16 (1.06–1.21) | 36.4 (32.4–37.7) | 1.55 |
+| | v0.4.0 | 7.96 (7.11–8.85) | 2.25 (2.08–2.45) | 6.20 (5.73–6.97) | 0.85 (0.74–0.95) | 0.50 (0.47–0.55) | 4.20 (4.18–5.16) | 137.0 (120.6–147.2) | 3.20 |
+| `Large` | v0.5.0 | 0.89 (0.87–1.03) | 0.36 (0.35–0.37) | 0.57 (0.55–0.60) | 0.19 (0.19–0.20) | 0.23 (0.23–0.23) | 0.04 (0.03–0.04) | 11.3 (10.0–11.7) | 1.50 |
+| | v0.4.0 | 1.01 (0.91–1.02) | 0.36 (0.32–0.42) | 0.63 (0.56–0.65) | 0.19 (0.19–0.22) | 0.24 (0.22–0.25) | 0.04 (0.03–0.04) | 11.9 (11.1–13.2) | 1.50 |
+
+"CPU" is the seconds of the client and the servers for `publish`, `verify`, `download` and `rm` together. Dividing v0.4.0's medians by those of v0.5.0 gives these gains:
+
+| Shape | `publish` | `verify` | `download` | `rm` | CPU |
+|---|---|---|---|---|---|
+| `Tiles` | **2.3** | **2.1** | 2.2 | 5.3 | 2.51 |
+| `Chunks` | **2.4** | **2.1** | 2.2 | 5.4 | **2.47** |
+| Target for those two | 2.5 | 2.5 | 1.5 | 3 | 2.5 |
+| `Uniform8KiB` | **4.3**, where the target is 5 | 4.4 | 2.3 | 3.6 | 3.8 |
+
+**The bold figures miss their targets,** and the two near 2.5 for CPU are within the ranges of that target. The [journal](run-speed.md) shows where the time goes.
+Large files and single gets should be no slower than in v0.4.0. The median is 12% lower for `publish` of `Large`, 2% higher for its `verify` and `--include`, and 6% higher for the gets of `Tiles`, each with overlapping ranges.

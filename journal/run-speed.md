@@ -2,7 +2,7 @@
 
 ## Where it stands
 
-One machine, with 4 vCPUs for the client and 8 for the servers, and one disk. [The full cluster](time-of-a-run.md) has its own table. Times are the medians of the [manual's series](../docs/reference/run-performance.md#whole-runs).
+One machine, with 4 vCPUs for the client and 8 for the servers, and one disk. [The full cluster](time-of-a-run.md) has its own table. Times are the medians of the [manual's series](earlier-figures.md#whole-runs-with-v050-and-v040).
 
 | Command | Seconds | For the target | Limit | Times the limit | The client's cores busy | The servers' cores busy |
 |---|---|---|---|---|---|---|
@@ -146,7 +146,7 @@ The client and the servers shared 8 vCPUs of a loaded machine. A cell has the se
 | `verify` of `Uniform8KiB` | 3.11, 3.42, 3.44; 18.0 | 1.11, 1.15, 1.04; 5.7 | 0.89, 0.90, 0.97; 4.9 |
 
 There, `publish` of `Tiles` was 2.5 times as fast, that of `Uniform8KiB` 4.1 times, and `verify` of `Tiles` 2.0 times. **That overstated the gains.** On an idle machine,
-with separate cores for the client, [all three missed their targets](../docs/reference/run-performance.md#whole-runs). These are its medians in seconds, from two series on separate VMs, each with v0.4.0's in parentheses:
+with separate cores for the client, [all three missed their targets](earlier-figures.md#whole-runs-with-v050-and-v040). These are its medians in seconds, from two series on separate VMs, each with v0.4.0's in parentheses:
 
 | Step | Before | After |
 |---|---|---|
