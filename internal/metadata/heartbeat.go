@@ -36,6 +36,8 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		CapacityBytes: space.CapacityBytes, AvailableBytes: space.AvailableBytes,
 	}
 	request.DiskHangMs = uint64(s.host.GetDiskHangDuration().Milliseconds())
+	request.IsUnverified = !s.host.IsVerified()
+	request.LacksGenerationLease = s.lease.checkGenerationLease() != nil
 	request.IsReadLogFailing = s.auditLog.IsRefusingReads()
 	request.MountPoint = s.options.Node.MountPoint
 	s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetTailRoundTripTime())

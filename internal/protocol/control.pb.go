@@ -367,9 +367,13 @@ type HeartbeatRequest struct {
 	// Metadata servers: the log of reads fails or is blocked, so reads of audited buckets are refused.
 	IsReadLogFailing bool `protobuf:"varint,142,opt,name=is_read_log_failing,json=isReadLogFailing,proto3" json:"is_read_log_failing,omitempty"`
 	// Storage servers: the machine's steal time in the last 2 s; see Node.steal_percent.
-	StealPercent  uint32 `protobuf:"varint,143,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StealPercent uint32 `protobuf:"varint,143,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
+	// Metadata servers: the witnesses have not verified the store, so it counts only in unanimous decisions.
+	IsUnverified bool `protobuf:"varint,160,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// Metadata servers: the generation lease has expired, so the server refuses the requests of clients.
+	LacksGenerationLease bool `protobuf:"varint,161,opt,name=lacks_generation_lease,json=lacksGenerationLease,proto3" json:"lacks_generation_lease,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -540,6 +544,20 @@ func (x *HeartbeatRequest) GetStealPercent() uint32 {
 		return x.StealPercent
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
+func (x *HeartbeatRequest) GetLacksGenerationLease() bool {
+	if x != nil {
+		return x.LacksGenerationLease
+	}
+	return false
 }
 
 // MetadataSpace describes the file system of a metadata server's directory.
@@ -2416,10 +2434,13 @@ type NodeStatus struct {
 	// As in HeartbeatRequest. 0 without a recent heartbeat.
 	EnforcedEpoch uint64 `protobuf:"varint,90,opt,name=enforced_epoch,json=enforcedEpoch,proto3" json:"enforced_epoch,omitempty"`
 	// As in HeartbeatRequest.
-	WitnessFailure   string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
-	IsReadLogFailing bool   `protobuf:"varint,142,opt,name=is_read_log_failing,json=isReadLogFailing,proto3" json:"is_read_log_failing,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	WitnessFailure       string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
+	IsReadLogFailing     bool   `protobuf:"varint,142,opt,name=is_read_log_failing,json=isReadLogFailing,proto3" json:"is_read_log_failing,omitempty"`
+	DiskHangMs           uint64 `protobuf:"varint,95,opt,name=disk_hang_ms,json=diskHangMs,proto3" json:"disk_hang_ms,omitempty"`
+	IsUnverified         bool   `protobuf:"varint,160,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	LacksGenerationLease bool   `protobuf:"varint,161,opt,name=lacks_generation_lease,json=lacksGenerationLease,proto3" json:"lacks_generation_lease,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2539,6 +2560,27 @@ func (x *NodeStatus) GetWitnessFailure() string {
 func (x *NodeStatus) GetIsReadLogFailing() bool {
 	if x != nil {
 		return x.IsReadLogFailing
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskHangMs() uint64 {
+	if x != nil {
+		return x.DiskHangMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
+func (x *NodeStatus) GetLacksGenerationLease() bool {
+	if x != nil {
+		return x.LacksGenerationLease
 	}
 	return false
 }
@@ -2884,7 +2926,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb6\x06\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x93\a\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -2909,7 +2951,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\x12\x1c\n" +
 	"\tmap_epoch\x18\x8d\x01 \x01(\x04R\bmapEpoch\x12.\n" +
 	"\x13is_read_log_failing\x18\x8e\x01 \x01(\bR\x10isReadLogFailing\x12$\n" +
-	"\rsteal_percent\x18\x8f\x01 \x01(\rR\fstealPercent\"\xb0\x01\n" +
+	"\rsteal_percent\x18\x8f\x01 \x01(\rR\fstealPercent\x12$\n" +
+	"\ris_unverified\x18\xa0\x01 \x01(\bR\fisUnverified\x125\n" +
+	"\x16lacks_generation_lease\x18\xa1\x01 \x01(\bR\x14lacksGenerationLease\"\xb0\x01\n" +
 	"\rMetadataSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -3097,7 +3141,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"get_p50_us\x18\a \x01(\x04R\bgetP50Us\x12\x1c\n" +
 	"\n" +
-	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xa8\x04\n" +
+	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xa7\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -3113,7 +3157,11 @@ const file_control_proto_rawDesc = "" +
 	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
 	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12(\n" +
 	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\x12.\n" +
-	"\x13is_read_log_failing\x18\x8e\x01 \x01(\bR\x10isReadLogFailing\"\xac\x01\n" +
+	"\x13is_read_log_failing\x18\x8e\x01 \x01(\bR\x10isReadLogFailing\x12 \n" +
+	"\fdisk_hang_ms\x18_ \x01(\x04R\n" +
+	"diskHangMs\x12$\n" +
+	"\ris_unverified\x18\xa0\x01 \x01(\bR\fisUnverified\x125\n" +
+	"\x16lacks_generation_lease\x18\xa1\x01 \x01(\bR\x14lacksGenerationLease\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +

@@ -132,6 +132,8 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.MapEpoch = m.MapEpoch
 	r.IsReadLogFailing = m.IsReadLogFailing
 	r.StealPercent = m.StealPercent
+	r.IsUnverified = m.IsUnverified
+	r.LacksGenerationLease = m.LacksGenerationLease
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -740,6 +742,9 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.EnforcedEpoch = m.EnforcedEpoch
 	r.WitnessFailure = m.WitnessFailure
 	r.IsReadLogFailing = m.IsReadLogFailing
+	r.DiskHangMs = m.DiskHangMs
+	r.IsUnverified = m.IsUnverified
+	r.LacksGenerationLease = m.LacksGenerationLease
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -1098,6 +1103,12 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.StealPercent != that.StealPercent {
+		return false
+	}
+	if this.IsUnverified != that.IsUnverified {
+		return false
+	}
+	if this.LacksGenerationLease != that.LacksGenerationLease {
 		return false
 	}
 	if this.Zone != that.Zone {
@@ -2026,10 +2037,19 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.EnforcedEpoch != that.EnforcedEpoch {
 		return false
 	}
+	if this.DiskHangMs != that.DiskHangMs {
+		return false
+	}
 	if this.WitnessFailure != that.WitnessFailure {
 		return false
 	}
 	if this.IsReadLogFailing != that.IsReadLogFailing {
+		return false
+	}
+	if this.IsUnverified != that.IsUnverified {
+		return false
+	}
+	if this.LacksGenerationLease != that.LacksGenerationLease {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2439,6 +2459,30 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.LacksGenerationLease {
+		i--
+		if m.LacksGenerationLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.IsUnverified {
+		i--
+		if m.IsUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.StealPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StealPercent))
@@ -4387,6 +4431,30 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksGenerationLease {
+		i--
+		if m.LacksGenerationLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.IsUnverified {
+		i--
+		if m.IsUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsReadLogFailing {
 		i--
 		if m.IsReadLogFailing {
@@ -4407,6 +4475,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.DiskHangMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskHangMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.EnforcedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedEpoch))
@@ -4952,6 +5027,12 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.StealPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StealPercent))
+	}
+	if m.IsUnverified {
+		n += 3
+	}
+	if m.LacksGenerationLease {
+		n += 3
 	}
 	l = len(m.Zone)
 	if l > 0 {
@@ -5679,11 +5760,20 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.EnforcedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EnforcedEpoch))
 	}
+	if m.DiskHangMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskHangMs))
+	}
 	l = len(m.WitnessFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsReadLogFailing {
+		n += 3
+	}
+	if m.IsUnverified {
+		n += 3
+	}
+	if m.LacksGenerationLease {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6841,6 +6931,46 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnverified = bool(v != 0)
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksGenerationLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksGenerationLease = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -11645,6 +11775,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHangMs", wireType)
+			}
+			m.DiskHangMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskHangMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WitnessFailure", wireType)
@@ -11697,6 +11846,46 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReadLogFailing = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnverified = bool(v != 0)
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksGenerationLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksGenerationLease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -140,16 +140,19 @@ func buildPartialDetails(view *clustermap.View, results map[protocol.NodeID]Poll
 // ConvertHeartbeat returns the fields of a node's status that come from heartbeat, which may be nil.
 func ConvertHeartbeat(nodeID protocol.NodeID, heartbeat *protocol.HeartbeatRequest) *protocol.NodeStatus {
 	return &protocol.NodeStatus{
-		NodeId:             nodeID,
-		Disks:              heartbeat.GetDisks(),
-		Activity:           heartbeat.GetActivity(),
-		Divergences:        heartbeat.GetDivergences(),
-		RecommendedSysctls: heartbeat.GetRecommendedSysctls(),
-		Version:            heartbeat.GetVersion(),
-		MetadataSpace:      heartbeat.GetMetadataSpace(),
-		EnforcedEpoch:      heartbeat.GetEnforcedEpoch(),
-		WitnessFailure:     heartbeat.GetWitnessFailure(),
-		IsReadLogFailing:   heartbeat.GetIsReadLogFailing(),
+		NodeId:               nodeID,
+		Disks:                heartbeat.GetDisks(),
+		Activity:             heartbeat.GetActivity(),
+		Divergences:          heartbeat.GetDivergences(),
+		RecommendedSysctls:   heartbeat.GetRecommendedSysctls(),
+		Version:              heartbeat.GetVersion(),
+		MetadataSpace:        heartbeat.GetMetadataSpace(),
+		EnforcedEpoch:        heartbeat.GetEnforcedEpoch(),
+		WitnessFailure:       heartbeat.GetWitnessFailure(),
+		IsReadLogFailing:     heartbeat.GetIsReadLogFailing(),
+		DiskHangMs:           heartbeat.GetDiskHangMs(),
+		IsUnverified:         heartbeat.GetIsUnverified(),
+		LacksGenerationLease: heartbeat.GetLacksGenerationLease(),
 	}
 }
 
