@@ -109,13 +109,49 @@ func TestDownloadReproducesEveryEntry(t *testing.T) {
 	})
 }
 
-func TestPublishFollowsLinksOnlyToRegularFiles(t *testing.T) {
+func TestPublishKeepsLinksToDirectoriesOfTheRun(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		options := client.PublishOptions{FollowsLinks: true}
 		published, err := f.store.Publish(f.ctx, writeInstrumentRun(t), bucket, "run", options)
 		require.NoError(t, err)
 		require.Len(t, published.Manifest.Links, 3)
 		f.requireContent("run/to-file", []byte("#!/bin/sh"))
+	})
+}
+
+func TestFollowedLinksToDirectoriesKeepTheirFiles(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		newLink := func(target string) *fstest.MapFile {
+			return &fstest.MapFile{Mode: fs.ModeSymlink, Data: []byte(target)}
+		}
+		parent := writeRun(t, fstest.MapFS{
+			"work/report/table": {Data: []byte("table")}, "work/report/plots": newLink("../plots"),
+			"work/plots/plot": {Data: []byte("plot")}, "results/report": newLink("../work/report"),
+			"results/scratch/final/calls": {Data: []byte("calls")}, "results/final": newLink("scratch/final"),
+		})
+		directory, exclude := parent+"/results", []string{"/scratch"}
+		options := client.PublishOptions{FollowsLinks: true, Exclude: exclude}
+		published, err := f.store.Publish(f.ctx, directory, bucket, "run", options)
+		require.NoError(t, err)
+		require.Empty(t, published.Manifest.Links)
+		f.requireContent("run/report/table", []byte("table"))
+		f.requireContent("run/report/plots/plot", []byte("plot"))
+		f.requireContent("run/final/calls", []byte("calls"))
+
+		verifyOptions := client.VerifyOptions{
+			Directory: directory, FollowsLinks: true, Exclude: exclude, Include: []string{"report/plots/*"},
+		}
+		_, err = f.store.Verify(f.ctx, bucket, "run", verifyOptions)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(parent+"/work/plots/later", nil, 0o600))
+		_, err = f.store.Verify(f.ctx, bucket, "run", verifyOptions)
+		require.Equal(t, []string{"report/plots/later"}, listProblemPaths(t, err))
+
+		require.NoError(t, os.Symlink("../report", parent+"/work/plots/cycle"))
+		require.NoError(t, os.Symlink("..", directory+"/parent"))
+		_, err = client.PlanPublish(f.ctx, directory, bucket, "other", options)
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+		require.Equal(t, []string{"parent", "report/plots/cycle"}, listProblemPaths(t, err))
 	})
 }
 

@@ -18,6 +18,8 @@ import (
 type fixture struct {
 	*simcluster.Cluster
 	t *testing.T
+	// accessKey and secretKey, if set, replace the administrator's in each command.
+	accessKey, secretKey string
 }
 
 // absentSignals replaces the signal handler, which cannot run in simulated time.
@@ -36,6 +38,14 @@ func runInCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
 	})
 }
 
+func (f *fixture) newClientConfig() client.Config {
+	config := f.NewClientConfig("client")
+	if f.accessKey != "" {
+		config.AccessKey, config.SecretKey = f.accessKey, f.secretKey
+	}
+	return config
+}
+
 // standardInput is the input of every command.
 const standardInput = "content"
 
@@ -46,7 +56,7 @@ func (f *fixture) runCommand(expectedExitCode int, arguments ...string) commandO
 	var stdout, stderr strings.Builder
 	app := &application{
 		stdin: strings.NewReader(standardInput), stdout: &stdout, stderr: &stderr, signals: absentSignals{},
-		loadConfig: func(string) (client.Config, error) { return f.NewClientConfig("client"), nil },
+		loadConfig: func(string) (client.Config, error) { return f.newClientConfig(), nil },
 	}
 	exitCode := app.runCommandLine(f.t.Context(), append([]string{"--config", "simulated.toml"}, arguments...))
 	assert.Equal(f.t, expectedExitCode, exitCode, "%q: %s", arguments, &stderr)

@@ -19,7 +19,7 @@ const (
 	readConcurrencyUsage = "transfers in flight, each of one file or of up to 64 small ones (default: automatic)"
 	excludeUsage         = "omit what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
 	includeUsage         = "take only what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
-	followLinksUsage     = "treat a symbolic link to a regular file as that file"
+	followLinksUsage     = "treat a symbolic link to a regular file, or to a directory outside the run, as its target"
 )
 
 func (a *application) newPublishCommand() *cobra.Command {

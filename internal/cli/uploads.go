@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -31,7 +32,8 @@ func (a *application) newUploadsCommand() *cobra.Command {
 }
 
 func (a *application) listRunUploads(ctx context.Context, store *client.Client, arguments []string) error {
-	if len(arguments) == 0 {
+	listsAllBuckets := len(arguments) == 0
+	if listsAllBuckets {
 		buckets, err := store.ListBuckets(ctx)
 		if err != nil {
 			return err
@@ -43,6 +45,10 @@ func (a *application) listRunUploads(ctx context.Context, store *client.Client, 
 	for _, argument := range arguments {
 		bucket, prefix, _ := strings.Cut(argument, "/")
 		infos, err := store.ListRunUploads(ctx, bucket, prefix)
+		isSkipped := errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrBucketNotFound)
+		if listsAllBuckets && isSkipped {
+			continue
+		}
 		for index := 0; (err == nil) && (index < len(infos)); index++ {
 			err = a.printRunUpload("", infos[index])
 		}
@@ -62,12 +68,18 @@ func (a *application) abortRunUploads(
 		return err
 	}
 	isFound := false
+	// The refusal of another key's run upload must not keep the caller's own.
+	var refusal error
 	for _, info := range infos {
 		if info.Prefix != prefix {
 			continue
 		}
 		isFound = true
 		err = store.AbortRunUpload(ctx, info)
+		if errors.Is(err, client.ErrPermissionDenied) {
+			refusal = fmt.Errorf("the run upload of access key %s remains: %w", info.Owner, err)
+			continue
+		}
 		if err == nil {
 			err = a.printRunUpload("aborted ", info)
 		}
@@ -78,7 +90,7 @@ func (a *application) abortRunUploads(
 	if !isFound {
 		return fmt.Errorf("%w: %q has no unfinished publish", client.ErrNotFound, bucket+"/"+prefix)
 	}
-	return nil
+	return refusal
 }
 
 func (a *application) printRunUpload(action string, info client.RunUploadInfo) error {

@@ -126,6 +126,9 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`Publish` with `Until` reported a refusal after it had committed](until-forgets-unanswered-commit.md)
 - [A publish waited for the quota that its own removed files held](obsolete-members-fill-quota.md)
 - [`publish` and `verify` omitted a file that was replaced during each listing](publish-omits-replaced-file.md)
+- [`--follow-links` omitted the files of a linked directory](follow-links-omits-directories.md)
+- [After a restore, `publish` rewrote 16 files in each timeout](publish-waits-for-each-unreadable-file.md)
+- [`uploads` stopped at the first item that its key may not use](uploads-fails-for-limited-key.md)
 - [A name that was listed twice broke a manifest, and ended `publish --until`](listing-repeats-name.md)
 - [`publish --until` omitted the last files of a share with cached listings](until-omits-files-of-cached-share.md)
 - [`publish --until` recorded a mode that the file no longer had](until-omits-chmod.md)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -97,6 +98,35 @@ func TestPublishRewritesFilesThatARecoveryRestoresDuringTheCall(t *testing.T) {
 		<-isUploading
 		f.restoreMetadata(source)
 		require.NoError(t, publisher.Wait())
+		f.requireContents()
+	})
+}
+
+func TestPublishWaitsOnceForAllFilesThatARecoveryLeftUnreadable(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		const fileCount = 100
+		directory := t.TempDir()
+		for index := range fileCount {
+			name := "tile-" + strconv.Itoa(index)
+			f.contents["42/"+name] = testutil.GenerateBytes(stripedSize)
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), f.contents["42/"+name], 0o600))
+		}
+		_, err := f.store.Publish(t.Context(), directory, bucketName, "42", client.PublishOptions{})
+		require.NoError(t, err)
+		_, err = f.store.Delete(t.Context(), bucketName, "42/manifest.json", client.DeleteOptions{})
+		require.NoError(t, err)
+		source := f.copyMetadata()
+		_, err = f.store.DeletePrefix(t.Context(), bucketName, "42", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		f.restoreMetadata(source)
+		f.WaitUntilReady()
+
+		startTime := time.Now()
+		run, err := f.store.Publish(t.Context(), directory, bucketName, "42", client.PublishOptions{})
+		require.NoError(t, err)
+		require.Equal(t, fileCount, run.TransferredCount)
+		require.Less(t, time.Since(startTime), 2*client.DefaultTimeout)
 		f.requireContents()
 	})
 }

@@ -23,7 +23,8 @@ type PublishOptions struct {
 	// Exclude omits the entries that match one of these globs, with everything below them. A glob without "/" matches
 	// a name at any depth; any other matches a path from the top. "**" matches any number of directories.
 	Exclude []string
-	// FollowsLinks stores a symbolic link to a regular file as that file. Otherwise only the link is stored.
+	// FollowsLinks stores a symbolic link to a regular file as that file, and one to a directory that the run would
+	// lack as that directory. Otherwise only the link is stored.
 	FollowsLinks bool
 	// Digests adds hashes of each file to the manifest, and to the metadata of the objects that the call uploads.
 	Digests objectio.DigestSelection

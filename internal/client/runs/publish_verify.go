@@ -87,6 +87,8 @@ func (p *publication) findKeyState(
 
 // protectFiles is ensureStored for each file of p.manifest.
 func (p *publication) protectFiles(ctx context.Context) error {
+	// An unreadable object is rewritten, so a timeout for each would only delay that.
+	ctx = objectio.WithSharedReadTimeout(ctx)
 	ensureStored := func(ctx context.Context, file *ManifestFile) error { return p.ensureStored(ctx, file, nil) }
 	return forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
 		uncheckedFiles, err := p.protectStoredFiles(ctx, window)

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -108,6 +107,9 @@ func (r localRun) listDirectory(
 		var entries []fs.DirEntry
 		entries, err = directory.ReadDir(directoryPageSize)
 		isEmpty = isEmpty && (len(entries) == 0)
+		if r.followsLinks {
+			r.followDirectoryLinks(prefix, entries)
+		}
 		entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
 			return !r.isSelected(prefix, entry.Name(), entry.IsDir())
 		})
@@ -219,20 +221,6 @@ func (w *directoryWalk) readState(earlier localfile.State, localPath string) loc
 	state, err := w.stateReader.ReadNextState(w.getFullPath(localPath), earlier)
 	w.addProblem(localPath, err)
 	return state
-}
-
-// addLinkTarget adds a link to a regular file as that file, and any other as a link. It fails if it cannot tell which.
-func (w *directoryWalk) addLinkTarget(localPath string) error {
-	target, err := os.Stat(w.getFullPath(localPath))
-	isDangling := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
-	switch {
-	case (err == nil) && target.Mode().IsRegular():
-		w.addFile(localPath)
-		return nil
-	case (err == nil) || isDangling:
-		return w.addLink(localPath)
-	}
-	return fmt.Errorf("follow the link: %w", err)
 }
 
 func (w *directoryWalk) addLink(localPath string) error {
