@@ -33,7 +33,7 @@ In simulated time with 200 ms, a reader of 2,000 files in 200 directories waited
 ## Why it is safe
 
 **The age of an answer.** `allowAge` keeps the 0.2 s from the start of a request for each division between the mount and the kernel, and likewise 0.3 s for other keys below a run.
-The kernel does not cache listings, so those now get all of that. As in v0.5.0, a directory or an absent name is also shown for 0.1 s after a slower lookup.
+The kernel does not cache listings, so those now get all of that. The kernel's timeout [counts from the start of the lookup](bugs/mount-cached-slow-lookups.md).
 The figures above date from when [every answer had that period](bugs/mount-reused-slow-replies.md), so they are too low for listings of over 0.2 s.
 An absent name outside of runs still needs requests that began during the call. `TestRefreshesDelayNoChange` checks these limits under a continuous reader, and passed before the change too.
 

@@ -110,18 +110,19 @@ func (s *fileSystem) setEntry(out *fuse.EntryOut, entry *namespace.Entry, timeou
 
 func (s *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	parent := s.nodes.getEntry(in.NodeId)
+	startTime := time.Now()
 	lookUp := func() (namespace.Entry, error) { return s.names.LookUp(*parent, name) }
 	entry, err := runUntilKilled(in.Pid, lookUp, nil)
 	if errors.Is(err, fs.ErrNotExist) && parent.BelongsToRun() {
 		// Each samtools command looks for two other index files. Node ID 0 makes the kernel cache the absence.
 		*out = fuse.EntryOut{}
-		out.SetEntryTimeout(namespace.MaxKernelTimeout)
+		out.SetEntryTimeout(namespace.ComputeRemainingTimeout(namespace.MaxKernelTimeout, startTime))
 		return fuse.OK
 	}
 	if err != nil {
 		return s.convertError("lookup", parent.ID.Path+name, err)
 	}
-	s.setEntry(out, &entry, selectEntryTimeout(parent, &entry))
+	s.setEntry(out, &entry, namespace.ComputeRemainingTimeout(selectEntryTimeout(parent, &entry), startTime))
 	return fuse.OK
 }
 

@@ -8,7 +8,7 @@ and it holds neither listings nor the entries of a mounted or copied run. The ch
 
 **Fix.** `allowAge` counts only from the start of a request. `allowOuterDirectoryAge` keeps the 0.1 s for the directories outside runs and at their roots, which the kernel of v0.5.0 cached that long.
 Like the kernel, it requires that the reply has arrived before the call.
-That excess remains a [known issue](../../docs/known-issues.md#a-mount-with-slow-replies): without it, each system call with an absolute path would wait for a request once those take over 0.2 s.
+That excess was [removed later](mount-cached-slow-lookups.md), although each system call with an absolute path then waits for a request once those take over 0.2 s.
 v0.5.0 showed a removed run for 0.5 s through a path of one directory. A longer path was current there, since its entries expired during each other's lookups.
 
 **Cost.** If listings take over 0.3 s, each listing of a run's directory waits for at least the excess. If lookups take over 0.175 s, so does each path in a mounted or copied run. In v0.5.0, both waited for a whole request.

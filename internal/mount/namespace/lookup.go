@@ -75,22 +75,10 @@ func (n *Namespace) lookUpEntry(parent Entry, name string) (Entry, error) {
 // lookUpRecentEntry is lookUpCurrentEntry for the oldest observations that its result permits.
 func (n *Namespace) lookUpRecentEntry(parent Entry, name string) (Entry, error) {
 	required := allowAge(maxNameAge, GetKernelTimeout(parent))
-	if (parent.run == nil) && (n.evidenceKeys.getHint(parent.ID.Path+name+"/") != "") {
-		requiredOfDirectory := allowOuterDirectoryAge()
-		n.prefetchDirectory(parent, name, requiredOfDirectory)
-		entry, err := n.lookUpCurrentEntry(parent, name, requiredOfDirectory, requiredOfDirectory)
-		if (err != nil) || isOuterDirectory(parent, entry) {
-			return entry, err
-		}
-	}
 	if parent.run == nil {
 		n.prefetchDirectory(parent, name, required)
 	}
 	return n.lookUpCurrentEntry(parent, name, required, required)
-}
-
-func isOuterDirectory(parent, entry Entry) bool {
-	return (parent.run == nil) && entry.Mode.IsDir() && !entry.IsInsideRun()
 }
 
 // lookUpCurrentEntry applies requiredOfLayers to the observations of the enclosing runs, and required to the others.

@@ -35,7 +35,15 @@ const (
 	MaxObservationAge = maxNameAge - outerKernelTimeout
 )
 
-// GetKernelTimeout returns how long the kernel may cache a directory that LookUp has found in parent.
+// kernelTickMargin is two ticks at CONFIG_HZ=100. The kernel rounds a timeout up, and expires it a tick later.
+const kernelTickMargin = 20 * time.Millisecond
+
+// ComputeRemainingTimeout returns what the kernel may still get of timeout, for a LookUp that began at startTime.
+func ComputeRemainingTimeout(timeout time.Duration, startTime time.Time) time.Duration {
+	return max(timeout-time.Since(startTime)-kernelTickMargin, 0)
+}
+
+// GetKernelTimeout returns how long the kernel may cache a directory of parent, from the start of its LookUp.
 func GetKernelTimeout(parent Entry) time.Duration {
 	if parent.run == nil {
 		return outerKernelTimeout
@@ -49,8 +57,8 @@ const (
 	linkMode                         = fs.ModeSymlink | 0o777
 )
 
-// directoryInodeStride keeps the inode numbers of directories distinct as doubles, in which some programs detect loops.
-const directoryInodeStride = 4096
+// inodeHashBitCount keeps inode numbers exact as doubles, in which JavaScript holds them.
+const inodeHashBitCount = 52
 
 // ErrStale means that an Entry's object or run has been replaced or removed. A new lookup shows the present state.
 var ErrStale = errors.New("the object or its run has been replaced or removed")
@@ -122,7 +130,7 @@ func (e Entry) GetName() string {
 	return path[strings.LastIndexByte(path, '/')+1:]
 }
 
-// ComputeInodeNumber returns a positive number below 2^63 + 2^43 that is the same on every host. The files of a run
+// ComputeInodeNumber returns a positive number below 2^53 that is the same on every host. The files of a run
 // are numbered in the order of its manifest, and so are its listed directories. So programs that sort by this number,
 // such as cp, get its read-ahead.
 func (e Entry) ComputeInodeNumber() uint64 {
@@ -132,9 +140,9 @@ func (e Entry) ComputeInodeNumber() uint64 {
 	case e.Mode.IsRegular() && (e.run != nil):
 		path, offset = e.ID.ManifestKey+"/", uint64(e.fileIndex)
 	case e.directoryNumber > 0:
-		path, offset = e.ID.ManifestKey+"//", uint64(e.directoryNumber)*directoryInodeStride
+		path, offset = e.ID.ManifestKey+"//", uint64(e.directoryNumber)
 	}
-	return xxh3.HashStringSeed(path, e.ID.Version)>>1 + offset + 1
+	return xxh3.HashStringSeed(path, e.ID.Version)>>(64-inodeHashBitCount) + offset + 1
 }
 
 // BelongsToRun reports whether e is a run's own directory, or is inside it.

@@ -7,26 +7,16 @@ import (
 
 // freshness selects the observations that a call may use.
 type freshness struct {
-	// An observation must have started after minStartTime, or have succeeded after minEndTime and by maxEndTime.
-	minStartTime, minEndTime, maxEndTime time.Time
+	// An observation must have started after minStartTime. Its reply may describe the state of that moment.
+	minStartTime time.Time
 }
 
 func requirePresentState() freshness { return freshness{minStartTime: time.Now()} }
 
-// allowAge is for a result that the kernel caches for kernelTimeout. That then ends within maxAge of the start of each
-// request, or of the call.
+// allowAge is for a result that the kernel caches until kernelTimeout after the start of the call. That is within
+// maxAge of the start of each request.
 func allowAge(maxAge, kernelTimeout time.Duration) freshness {
 	return freshness{minStartTime: time.Now().Add(kernelTimeout - maxAge)}
-}
-
-// allowOuterDirectoryAge is only for a directory that is not inside a run. It also accepts what the kernel would still
-// have in its cache if outerKernelTimeout were MaxKernelTimeout. Otherwise a path whose requests take longer than
-// maxNameAge would need them for each system call.
-func allowOuterDirectoryAge() freshness {
-	required := allowAge(maxNameAge, outerKernelTimeout)
-	required.maxEndTime = time.Now()
-	required.minEndTime = required.maxEndTime.Add(outerKernelTimeout - MaxKernelTimeout)
-	return required
 }
 
 // observationCache shares the recent results of requests. Only a load changes the value of a key, and it has at most
@@ -66,11 +56,7 @@ type observation[Value any] struct {
 
 // satisfies accepts a nil observation.
 func (o *observation[Value]) satisfies(required freshness) bool {
-	if o == nil {
-		return false
-	}
-	isLatelyAnswered := (o.err == nil) && o.endTime.After(required.minEndTime) && !o.endTime.After(required.maxEndTime)
-	return isLatelyAnswered || o.startTime.After(required.minStartTime)
+	return (o != nil) && o.startTime.After(required.minStartTime)
 }
 
 // observe returns the result of a call of load that satisfies required. After the failure of an older load, it waits

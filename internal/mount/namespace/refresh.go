@@ -22,7 +22,7 @@ type refreshPlan[Value any] struct {
 }
 
 // computeInterval returns the time between the starts of requests that each arrive before their predecessor expires.
-// Its minimum bounds the load, and is the period for which allowOuterDirectoryAge accepts a slow request's result.
+// Its minimum bounds the load.
 func (p refreshPlan[Value]) computeInterval(requestDuration time.Duration) time.Duration {
 	return max((p.maxAge-p.kernelTimeout-requestDuration)*3/4, MaxKernelTimeout-p.kernelTimeout)
 }
@@ -72,12 +72,11 @@ func (c *observationCache[Value]) continueRefreshes(key string, k *observedKey[V
 	})
 }
 
-// confirmValue gives latest the times of an ended request that has found the same value.
+// confirmValue gives latest the start time of an ended request that has found the same value.
 func (k *observedKey[Value]) confirmValue(ended *observation[Value]) {
 	if (ended.err != nil) || (k.latest == nil) || (k.latest.err != nil) || !k.isEqual(k.latest.value, ended.value) {
 		return
 	}
-	k.latest.endTime = ended.endTime
 	if ended.startTime.After(k.latest.startTime) {
 		k.latest.startTime = ended.startTime
 	}

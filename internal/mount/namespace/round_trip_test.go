@@ -70,11 +70,13 @@ func (c *dentryCache) resolveCachedPath(path string) (entry Entry, err error) {
 		if time.Now().Before(c.expiries[key]) {
 			continue
 		}
+		startTime := time.Now()
 		entry, err = c.LookUp(parent, name)
 		if err != nil {
 			return Entry{}, err
 		}
-		c.entries[key], c.expiries[key] = entry, time.Now().Add(GetKernelTimeout(parent))
+		timeout := ComputeRemainingTimeout(GetKernelTimeout(parent), startTime)
+		c.entries[key], c.expiries[key] = entry, time.Now().Add(timeout)
 	}
 	return entry, nil
 }
@@ -104,10 +106,13 @@ func TestSequentialReaderWaitsForFewRoundTrips(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.connectReader()
 		paths := f.publishDirectories("lab/42", 200, 100)
-		f.setRoundTripTime(roundTripTime)
-		processingCount := int(time.Duration(len(paths)) * fileProcessingTime / roundTripTime)
+		// From MaxObservationAge on, each absolute path must wait for a request.
+		const delay = maxNameAge / 2
+		f.setRoundTripTime(delay)
 		countWaits := func(visit func(Entry)) int {
-			return countRoundTrips(func() { newDentryCache(f).visitFiles("lab/42", visit) }) - processingCount
+			startTime := time.Now()
+			newDentryCache(f).visitFiles("lab/42", visit)
+			return int((time.Since(startTime) - time.Duration(len(paths))*fileProcessingTime) / delay)
 		}
 		require.LessOrEqual(t, countWaits(f.requireReadable), 30)
 
@@ -157,8 +162,7 @@ func TestRefreshesDelayNoChange(t *testing.T) {
 						time.Sleep(3 * time.Millisecond)
 					}
 					change()
-					// A slow request lasts longer than maxAge by itself.
-					deadline := time.Now().Add(max(maxAge, delay+MaxKernelTimeout))
+					deadline := time.Now().Add(maxAge)
 					for time.Now().Before(deadline) {
 						countEntries()
 						time.Sleep(time.Millisecond)
@@ -204,6 +208,19 @@ func TestInodeNumbersFollowTheManifest(t *testing.T) {
 			require.Less(t,
 				float64(directories[index].ComputeInodeNumber()), float64(directories[index+1].ComputeInodeNumber()))
 		}
+	})
+}
+
+func TestInodeNumbersAreDistinctAsDoubles(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		paths := f.publishDirectories("42", 10, 0)
+		inodeNumbers := map[float64]bool{}
+		for _, path := range paths {
+			inodeNumber := f.requireEntry("42/" + path).ComputeInodeNumber()
+			require.Less(t, inodeNumber, uint64(1<<53))
+			inodeNumbers[float64(inodeNumber)] = true
+		}
+		require.Len(t, inodeNumbers, len(paths))
 	})
 }
 

@@ -82,3 +82,19 @@ func TestSlowRepliesDelayNoRemovalOfTheMountedRun(t *testing.T) {
 		}), 200*time.Millisecond)
 	})
 }
+
+func TestSlowRepliesDelayNoRemovalOfARun(t *testing.T) {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 190 * time.Millisecond, replyDelay} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runInEachPhase(t, func(f *fixture, prefix string, changeDelay time.Duration) {
+				cache := newDentryCache(f)
+				f.setReplyDelay(delay)
+				removeManifest := func() { f.deleteObject(prefix + "/manifest.json") }
+				require.LessOrEqual(f, measureStaleness(changeDelay, removeManifest, func() bool {
+					_, err := cache.resolveCachedPath(prefix)
+					return err == nil
+				}), 200*time.Millisecond)
+			})
+		})
+	}
+}

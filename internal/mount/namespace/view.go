@@ -140,9 +140,6 @@ func (n *Namespace) assignView(parent Entry, entry *Entry) error {
 	latest, pin := n.views.findLatestView(parent.view, entry.ID.Path, nil)
 	if pin != nil {
 		required := allowAge(maxNameAge, GetKernelTimeout(parent))
-		if isOuterDirectory(parent, *entry) {
-			required = allowOuterDirectoryAge()
-		}
 		state, err := n.findManifest(entry.ID.Path, required)
 		// Another manifest needs no class, which may take a read of its files.
 		if (err == nil) && (state.manifest.Checksum == pin.checksum) {
