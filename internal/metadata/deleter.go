@@ -152,9 +152,11 @@ func (d *fragmentDeleter) startDeletes(view *clustermap.View, phase, phaseCount 
 				fragmentCount += queue.FragmentCount
 			}
 		}
-		address := view.Node(disk.NodeId).GetAddress()
-		if len(states) == 0 || disk.State == protocol.State_STATE_REMOVED ||
-			!d.router.Pool().IsResponsive(address) {
+		if len(states) == 0 || disk.State == protocol.State_STATE_REMOVED {
+			continue
+		}
+		address := d.router.SelectStorageAddress(view.Node(disk.NodeId))
+		if !d.router.Pool().IsResponsive(address) {
 			continue
 		}
 		isAdmitted := d.schedule.admitRequest(view.Settings(), disk, fragmentCount)

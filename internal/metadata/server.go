@@ -303,7 +303,7 @@ func (s *Server) saveStartOfTerm(shardID protocol.ShardID, term uint64) error {
 func (s *Server) registerHandlers() {
 	server := s.options.Server
 	if !s.options.RefusesTunnels {
-		server.AllowTunnels(s.transport.pool, s.transport.isMetadataAddress)
+		server.AllowTunnels(s.transport.pool, s.transport.isTunnelTarget)
 	}
 	rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, s.handleRaftMessages)
 	rpc.HandleAsync(server, protocol.Method_PROPOSE, rpc.AccessKey, s.handlePropose)

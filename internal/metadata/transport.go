@@ -39,11 +39,13 @@ func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID protocol.No
 	return err
 }
 
-// isMetadataAddress reports whether the map has a metadata server at address that is not removed.
-func (t raftTransport) isMetadataAddress(address string) bool {
+// isTunnelTarget reports whether the map has a metadata server at address that is not removed. A node may also name a
+// storage server.
+func (t raftTransport) isTunnelTarget(address string, isNode bool) bool {
 	return slices.ContainsFunc(t.router.View().Nodes(), func(node *protocol.Node) bool {
 		isRemoved := node.State == protocol.State_STATE_REMOVED
-		return (node.Role == protocol.Role_ROLE_METADATA) && !isRemoved && (node.Address == address)
+		isAllowed := (node.Role == protocol.Role_ROLE_METADATA) || (isNode && (node.Role == protocol.Role_ROLE_STORAGE))
+		return isAllowed && !isRemoved && (node.Address == address)
 	})
 }
 

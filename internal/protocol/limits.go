@@ -16,6 +16,8 @@ const (
 	// MaxStripeFragments bounds k+m.
 	MaxStripeFragments = 32
 	MaxInlineBytes     = 16 << 10
+	// RecodingReserveRatio of each disk stays free when a rewrite makes a stripe larger.
+	RecodingReserveRatio = 0.1
 	// MaxReceiptBytes bounds Commit.receipt.
 	MaxReceiptBytes = 512
 	// MaxAttributesBytes bounds encoded Attributes, and encoded Tags.

@@ -443,9 +443,11 @@ func (x *HashRangesResponse) GetPayloadSha256() []byte {
 // StageRewriteRequest makes a storage server stage the stripe that header describes, on disks of its choice.
 // The reply is that Stripe.
 type StageRewriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        *RewriteSource         `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Header        *StripeHeader          `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source *RewriteSource         `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Header *StripeHeader          `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	// As in WriteFragmentRequest.
+	ReservedRatio float32 `protobuf:"fixed32,3,opt,name=reserved_ratio,json=reservedRatio,proto3" json:"reserved_ratio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *StageRewriteRequest) GetHeader() *StripeHeader {
 		return x.Header
 	}
 	return nil
+}
+
+func (x *StageRewriteRequest) GetReservedRatio() float32 {
+	if x != nil {
+		return x.ReservedRatio
+	}
+	return 0
 }
 
 // CheckRewriteRequest makes a storage server read every fragment of stripe. It fails unless each is the one that
@@ -593,10 +602,11 @@ const file_rewrite_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\v2\x16.cpstore.RewriteSourceR\x06source\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\";\n" +
 	"\x12HashRangesResponse\x12%\n" +
-	"\x0epayload_sha256\x18\x01 \x01(\fR\rpayloadSha256\"t\n" +
+	"\x0epayload_sha256\x18\x01 \x01(\fR\rpayloadSha256\"\x9b\x01\n" +
 	"\x13StageRewriteRequest\x12.\n" +
 	"\x06source\x18\x01 \x01(\v2\x16.cpstore.RewriteSourceR\x06source\x12-\n" +
-	"\x06header\x18\x02 \x01(\v2\x15.cpstore.StripeHeaderR\x06header\"\x9a\x01\n" +
+	"\x06header\x18\x02 \x01(\v2\x15.cpstore.StripeHeaderR\x06header\x12%\n" +
+	"\x0ereserved_ratio\x18\x03 \x01(\x02R\rreservedRatio\"\x9a\x01\n" +
 	"\x13CheckRewriteRequest\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12-\n" +
 	"\x06header\x18\x02 \x01(\v2\x15.cpstore.StripeHeaderR\x06header\x12+\n" +

@@ -5,11 +5,13 @@
 package protocol
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -197,6 +199,7 @@ func (m *StageRewriteRequest) CloneVT() *StageRewriteRequest {
 	r := new(StageRewriteRequest)
 	r.Source = m.Source.CloneVT()
 	r.Header = m.Header.CloneVT()
+	r.ReservedRatio = m.ReservedRatio
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -432,6 +435,9 @@ func (this *StageRewriteRequest) EqualVT(that *StageRewriteRequest) bool {
 		return false
 	}
 	if !this.Header.EqualVT(that.Header) {
+		return false
+	}
+	if this.ReservedRatio != that.ReservedRatio {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -938,6 +944,12 @@ func (m *StageRewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservedRatio != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReservedRatio))))
+		i--
+		dAtA[i] = 0x1d
+	}
 	if m.Header != nil {
 		size, err := m.Header.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1195,6 +1207,9 @@ func (m *StageRewriteRequest) SizeVT() (n int) {
 	if m.Header != nil {
 		l = m.Header.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReservedRatio != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2573,6 +2588,17 @@ func (m *StageRewriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedRatio", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReservedRatio = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

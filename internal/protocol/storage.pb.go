@@ -37,7 +37,9 @@ type WriteFragmentRequest struct {
 	// The client limits a stripe's fragments on provisional and returned disks. Only servers of v0.4.0 read this.
 	LimitsHideableDisks bool `protobuf:"varint,71,opt,name=limits_hideable_disks,json=limitsHideableDisks,proto3" json:"limits_hideable_disks,omitempty"`
 	// The fragment belongs to an unencrypted stripe, which a server refuses in object layout 2.
-	IsPlaintext   bool `protobuf:"varint,72,opt,name=is_plaintext,json=isPlaintext,proto3" json:"is_plaintext,omitempty"`
+	IsPlaintext bool `protobuf:"varint,72,opt,name=is_plaintext,json=isPlaintext,proto3" json:"is_plaintext,omitempty"`
+	// The disk answers DISK_FULL if less than this ratio of its capacity would stay free. Only for a background write.
+	ReservedRatio float32 `protobuf:"fixed32,80,opt,name=reserved_ratio,json=reservedRatio,proto3" json:"reserved_ratio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *WriteFragmentRequest) GetIsPlaintext() bool {
 		return x.IsPlaintext
 	}
 	return false
+}
+
+func (x *WriteFragmentRequest) GetReservedRatio() float32 {
+	if x != nil {
+		return x.ReservedRatio
+	}
+	return 0
 }
 
 // ReadFragmentRequest reads whole blocks, which the reply carries as its payload.
@@ -512,7 +521,9 @@ type RebuildFragmentsRequest struct {
 	FragmentIndexes []uint32               `protobuf:"varint,3,rep,packed,name=fragment_indexes,json=fragmentIndexes,proto3" json:"fragment_indexes,omitempty"`
 	DiskIds         []DiskID               `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	// The receiver declines instead of queueing the request behind others.
-	MayDecline    bool `protobuf:"varint,40,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	MayDecline bool `protobuf:"varint,40,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	// As in WriteFragmentRequest.
+	ReservedRatio float32 `protobuf:"fixed32,41,opt,name=reserved_ratio,json=reservedRatio,proto3" json:"reserved_ratio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +591,13 @@ func (x *RebuildFragmentsRequest) GetMayDecline() bool {
 		return x.MayDecline
 	}
 	return false
+}
+
+func (x *RebuildFragmentsRequest) GetReservedRatio() float32 {
+	if x != nil {
+		return x.ReservedRatio
+	}
+	return 0
 }
 
 type RebuildFragmentsResponse struct {
@@ -1039,7 +1057,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\xbc\x02\n" +
+	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\xe3\x02\n" +
 	"\x14WriteFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
@@ -1049,7 +1067,8 @@ const file_storage_proto_rawDesc = "" +
 	"\ris_background\x18< \x01(\bR\fisBackground\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x122\n" +
 	"\x15limits_hideable_disks\x18G \x01(\bR\x13limitsHideableDisks\x12!\n" +
-	"\fis_plaintext\x18H \x01(\bR\visPlaintext\"\xfc\x02\n" +
+	"\fis_plaintext\x18H \x01(\bR\visPlaintext\x12%\n" +
+	"\x0ereserved_ratio\x18P \x01(\x02R\rreservedRatio\"\xfc\x02\n" +
 	"\x13ReadFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
@@ -1086,7 +1105,7 @@ const file_storage_proto_rawDesc = "" +
 	"\vverify_data\x18\x03 \x01(\bR\n" +
 	"verifyData\"6\n" +
 	"\x16CheckFragmentsResponse\x12\x1c\n" +
-	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\"\xc8\x01\n" +
+	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\"\xef\x01\n" +
 	"\x17RebuildFragmentsRequest\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x1d\n" +
 	"\n" +
@@ -1094,7 +1113,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x10fragment_indexes\x18\x03 \x03(\rR\x0ffragmentIndexes\x12\x19\n" +
 	"\bdisk_ids\x18\x04 \x03(\rR\adiskIds\x12\x1f\n" +
 	"\vmay_decline\x18( \x01(\bR\n" +
-	"mayDecline\";\n" +
+	"mayDecline\x12%\n" +
+	"\x0ereserved_ratio\x18) \x01(\x02R\rreservedRatio\";\n" +
 	"\x18RebuildFragmentsResponse\x12\x1f\n" +
 	"\vis_declined\x18( \x01(\bR\n" +
 	"isDeclined\"^\n" +

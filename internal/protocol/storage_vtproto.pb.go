@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -31,6 +32,7 @@ func (m *WriteFragmentRequest) CloneVT() *WriteFragmentRequest {
 	r.ClientKeyId = m.ClientKeyId
 	r.LimitsHideableDisks = m.LimitsHideableDisks
 	r.IsPlaintext = m.IsPlaintext
+	r.ReservedRatio = m.ReservedRatio
 	if rhs := m.FragmentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -181,6 +183,7 @@ func (m *RebuildFragmentsRequest) CloneVT() *RebuildFragmentsRequest {
 	r := new(RebuildFragmentsRequest)
 	r.Stripe = m.Stripe.CloneVT()
 	r.MayDecline = m.MayDecline
+	r.ReservedRatio = m.ReservedRatio
 	if rhs := m.AttemptId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -426,6 +429,9 @@ func (this *WriteFragmentRequest) EqualVT(that *WriteFragmentRequest) bool {
 	if this.IsPlaintext != that.IsPlaintext {
 		return false
 	}
+	if this.ReservedRatio != that.ReservedRatio {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -619,6 +625,9 @@ func (this *RebuildFragmentsRequest) EqualVT(that *RebuildFragmentsRequest) bool
 		}
 	}
 	if this.MayDecline != that.MayDecline {
+		return false
+	}
+	if this.ReservedRatio != that.ReservedRatio {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -871,6 +880,14 @@ func (m *WriteFragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedRatio != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReservedRatio))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x85
 	}
 	if m.IsPlaintext {
 		i--
@@ -1297,6 +1314,14 @@ func (m *RebuildFragmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedRatio != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReservedRatio))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xcd
 	}
 	if m.MayDecline {
 		i--
@@ -1807,6 +1832,9 @@ func (m *WriteFragmentRequest) SizeVT() (n int) {
 	if m.IsPlaintext {
 		n += 3
 	}
+	if m.ReservedRatio != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1961,6 +1989,9 @@ func (m *RebuildFragmentsRequest) SizeVT() (n int) {
 	}
 	if m.MayDecline {
 		n += 3
+	}
+	if m.ReservedRatio != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2332,6 +2363,17 @@ func (m *WriteFragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPlaintext = bool(v != 0)
+		case 80:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedRatio", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReservedRatio = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3397,6 +3439,17 @@ func (m *RebuildFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayDecline = bool(v != 0)
+		case 41:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedRatio", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReservedRatio = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,12 +39,12 @@ func SplitTunnelAddress(address string) (target, forwarder string, isTunnel bool
 // tunnelPolicy holds the arguments of AllowTunnels.
 type tunnelPolicy struct {
 	pool     *Pool
-	isTarget func(address string) bool
+	isTarget func(address string, isNode bool) bool
 }
 
 // AllowTunnels makes the server a forwarder to each address for which isTarget, which must not block, returns true.
-// It dials with the options of pool, which needs the node credential.
-func (s *Server) AllowTunnels(pool *Pool, isTarget func(address string) bool) {
+// isNode means that the caller has the node credential. The server dials with the options of pool, which needs it too.
+func (s *Server) AllowTunnels(pool *Pool, isTarget func(address string, isNode bool) bool) {
 	s.tunnelPolicy.Store(&tunnelPolicy{pool: pool, isTarget: isTarget})
 }
 
@@ -74,7 +74,7 @@ func (c *serverConnection) acceptTunnel(request tunnelRequest) error {
 	case (request.origin != "") && !c.isNode():
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
 			"tunnel_origin is reserved for nodes, but the caller has access key %q", c.keyID)
-	case (request.target != "") && ((policy == nil) || !policy.isTarget(request.target)):
+	case (request.target != "") && ((policy == nil) || !policy.isTarget(request.target, c.isNode())):
 		return protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"this server does not forward to tunnel_target %.128q", request.target)
 	}

@@ -26,7 +26,7 @@ func addForwarder(t *testing.T, target *fixture, network Network, address string
 	options := target.poolOptions
 	options.Credential = newCredential(protocol.NodeKeyID)
 	options.Network = network
-	f.forwarder.AllowTunnels(NewPool(options), func(address string) bool { return address == f.targetAddress })
+	f.forwarder.AllowTunnels(NewPool(options), func(address string, _ bool) bool { return address == f.targetAddress })
 	listener, err := network.Listen(address)
 	require.NoError(t, err)
 	go f.forwarder.Serve(listener) //nolint:errcheck // Calls fail if it does.
@@ -131,7 +131,7 @@ func TestServerRefusesChainsAndOriginsFromClients(t *testing.T) {
 			return protocol.GetCode(err)
 		}
 		require.Equal(t, protocol.Code_PERMISSION_DENIED, runHandshakes(tunnelRequest{origin: "elsewhere"}))
-		f.server.AllowTunnels(f.newPool(t), func(string) bool { return true })
+		f.server.AllowTunnels(f.newPool(t), func(string, bool) bool { return true })
 		require.Equal(t, protocol.Code_INVALID_ARGUMENT,
 			runHandshakes(tunnelRequest{target: f.targetAddress}, tunnelRequest{target: f.forwarderAddress}))
 	})

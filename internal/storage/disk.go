@@ -35,6 +35,8 @@ type disk struct {
 	measuredStats atomic.Pointer[segment.Stats]
 	// readQueueLength is the part of getQueueLength that foreground reads cause.
 	readQueueLength atomic.Int32
+	// pendingBackgroundBytes sums the fragments in writeAboveReserve.
+	pendingBackgroundBytes atomic.Int64
 }
 
 func newDisk(slot *diskSlot, store *segment.Store, mountPoint string) *disk {

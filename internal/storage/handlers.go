@@ -86,9 +86,9 @@ func (d *disk) writeFragment(call *rpc.Call, id protocol.FragmentID, request *pr
 			answerCall(call, nil, err)
 		}
 	}
-	if d.isThrottled(call, request.IsBackground) {
+	if request.IsBackground && (call.KeyID() == protocol.NodeKeyID) {
 		ctx := call.Context()
-		go func() { done(d.writeInBackground(ctx, []segment.Fragment{fragment})) }()
+		go func() { done(d.writeAboveReserve(ctx, fragment, request.ReservedRatio)) }()
 		return
 	}
 	d.store.Write(fragment, done)

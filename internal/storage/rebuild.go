@@ -163,6 +163,7 @@ func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragme
 				Message: &protocol.WriteFragmentRequest{
 					DiskId: request.DiskIds[i], FragmentId: staged.ID[:], IsBackground: true,
 					ChecksumSeed: staged.ChecksumSeed, ChecksumTable: staged.ChecksumTable,
+					ReservedRatio: request.ReservedRatio,
 				},
 				Payload: [][]byte{fragment.Bytes},
 				IsBulk:  true,

@@ -72,7 +72,7 @@ func (r *rewriter) stageRewrite(ctx context.Context, request *protocol.StageRewr
 			return nil, protocol.Errorf(protocol.Code_OVERLOADED, "rewrite exceeds repair_rate: %v", err)
 		}
 	}
-	return r.transfer.StageRewrite(ctx, request.Source, request.Header)
+	return r.transfer.StageRewrite(ctx, request)
 }
 
 func (r *rewriter) checkRewrite(ctx context.Context, request *protocol.CheckRewriteRequest) (rpc.Message, error) {

@@ -349,6 +349,10 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Health, maintenance and repair
 
+- [A re-coding or the rebuild of a zone filled the disks](background-work-fills-cluster.md)
+- [One failed link kept aborted space, and stopped repairs](failed-link-keeps-aborted-space.md)
+- [A repair kept the space of a packed file that never committed](repair-delays-aborted-pack-member.md)
+- [A leader that restarted every two minutes never compacted a pack](restarts-postpone-compaction.md)
 - [A drain moved replicas onto servers in maintenance](drain-moves-replicas-into-maintenance.md)
 - [The control leader's own faults marked healthy servers as lost](one-view-marks-servers-down.md)
 - [Repair retried a full disk for ever](repair-retries-full-disk.md)

@@ -62,6 +62,7 @@ type Router struct {
 	mapCache  mapCache
 	// monotonicClocks serves proposal deadlines.
 	monotonicClocks *monotonicClocks
+	storageTunnels  storageTunnels
 
 	ctx           context.Context
 	cancel        context.CancelFunc

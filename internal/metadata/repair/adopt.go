@@ -156,7 +156,7 @@ func (a *adoption) adoptNextCandidate() error {
 
 // copyCandidate stages candidate under a new attempt, on a disk that obeys the placement rule.
 func (a *adoption) copyCandidate(candidate movedFragment) error {
-	diskID, isFound := a.pickRepairTarget(a.stripe.DiskIds, candidate.id.Index())
+	diskID, isFound := a.pickRepairTarget(a.stripe.DiskIds, candidate.id.Index(), 0)
 	if !isFound {
 		return fmt.Errorf("no disk obeys the placement rule for fragment %s", candidate.id)
 	}

@@ -121,7 +121,7 @@ func (l *leader) pickHolderAddress(source *protocol.RewriteSource) string {
 	for {
 		index := rand.IntN(len(source.Stripe.DiskIds))
 		if !protocol.FragmentSet(source.MissingFragments).HasIndex(index) {
-			return l.topology.Load().getAddress(source.Stripe.DiskIds[index])
+			return l.selectAddress(source.Stripe.DiskIds[index])
 		}
 	}
 }

@@ -104,6 +104,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 			report.PlacementEpoch = topology.relabelEpoch
 		}
 	})
+	l.evacuationFragmentCount.Store(summary.countEvacuationFragments(topology))
 	l.scheduleRound(summary, topology.view.Epoch())
 
 	// A lost disk is not fenced, so even after a clean count a late commit may name it.
@@ -208,6 +209,15 @@ func (l *leader) recordDamage(inspections []inspection) {
 	}
 	l.raiseCounts(summary)
 	l.markSuspect(summary.suspectDisks)
+}
+
+func (s *stripeSummary) countEvacuationFragments(topology *topology) (totalCount uint64) {
+	for diskID, fragmentCount := range s.fragmentCounts {
+		if topology.health[diskID].mustEvacuate() {
+			totalCount += fragmentCount
+		}
+	}
+	return totalCount
 }
 
 // addEstimate is addStripe for the stripes of an exact estimate.

@@ -147,7 +147,7 @@ func (b *demotionBatch) sendRequest(request *copyRequest) {
 	s := b.service
 	ctx, cancel := context.WithTimeout(s.ctx, copyTimeout)
 	defer cancel()
-	_, err := s.options.Router.Pool().Call(ctx, s.topology.Load().getAddress(request.message.DiskId), rpc.Request{
+	_, err := s.options.Router.Pool().Call(ctx, s.selectAddress(request.message.DiskId), rpc.Request{
 		Method: protocol.Method_COPY_FRAGMENTS, Message: &request.message, Response: &request.response,
 	})
 	if err != nil {

@@ -39,7 +39,8 @@
 //	runRounds          runs the scheduled round, and a search before it if one is due; woken by roundSignal
 //	runPromptAudits    audits the recent fragments of reopened disks; woken by auditSignal
 //	runIndexer         adds aged attempts to the index by disk
-//	runRewrites        one compacts the packs that are due, and one re-codes them and owns leader.recodeProgress
+//	runRewrites        one compacts the packs with aborted files, one the others that are due, and one re-codes
+//	                   packs and owns leader.recodeProgress
 //
 // Counts and rounds are separate because a round can take days, and the report must follow a failure within one scan.
 // A count that finds more urgent stripes cancels the round's scan. Rebuilds that have started run until the term ends.
@@ -54,8 +55,8 @@
 // Host.GetStatus and Options.GetShard are called under Service.mutex, so they must not call into this package.
 //
 // Of the semaphores, searchSlots is acquired first, and then rewriteSlots. scanSlots is held only while one page is
-// read, rebuildSlots for one move or rewrite, and adoptionSlots for one adoption. The holder of one of those, or of
-// digestSlots, acquires no other.
+// read, rebuildSlots for one move or rewrite, abortedPackSlots for one rewrite, and adoptionSlots for one adoption.
+// The holder of one of those, or of digestSlots, acquires no other.
 //
 // # Invariants
 //

@@ -193,7 +193,7 @@ func (r replica) fetchChecksums(
 		if topology.health[diskID].isRemoved() {
 			return nil
 		}
-		address := topology.getAddress(diskID)
+		address := r.selectAddress(diskID)
 		if address == "" {
 			r.options.Router.PromptRefresh()
 		} else {

@@ -32,6 +32,8 @@ type leader struct {
 	rebalanceBackoff rebalanceBackoff
 	// nextSpreadTime delays the pass after one that moved nothing. Only runSpreader uses it.
 	nextSpreadTime time.Time
+	// evacuationFragmentCount counts the fragments on lost and draining disks at the latest count.
+	evacuationFragmentCount atomic.Uint64
 	// deadBytes is the sum over the sparse packs at their latest scan.
 	deadBytes      atomic.Uint64
 	recodeProgress recodeProgress
@@ -75,6 +77,7 @@ func startLeader(r replica) *leader {
 	r.workers.Go(l.runPromptAudits)
 	r.workers.Go(l.runIndexer)
 	r.workers.Go(l.runCensuses)
+	r.workers.Go(func() { l.runRewrites(purposeCompaction, (*topology).getRewriteInterval, l.compactAbortedPacks) })
 	r.workers.Go(func() { l.runRewrites(purposeCompaction, (*topology).getRewriteInterval, l.compactPacks) })
 	r.workers.Go(func() { l.runRewrites(purposeRecoding, (*topology).getRetryInterval, l.recodePacks) })
 	return l

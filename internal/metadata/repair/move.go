@@ -36,7 +36,7 @@ type move struct {
 }
 
 func (m *move) acquireTarget() {
-	m.address = m.topology.Load().getAddress(m.plan.DiskIds[0])
+	m.address = m.selectAddress(m.plan.DiskIds[0])
 	m.rebuildLoad.addCount(m.address, 1)
 }
 
@@ -108,8 +108,11 @@ func (m *move) requestRebuild(mayDecline bool) (isDeclined bool, _ error) {
 		Stripe: m.source, AttemptId: plan.AttemptId, FragmentIndexes: plan.FragmentIndexes, DiskIds: plan.DiskIds,
 		MayDecline: mayDecline,
 	}
+	if m.purpose == purposeRepair {
+		request.ReservedRatio = m.computeRebuildReserve(plan.Expected)
+	}
 	response := &protocol.RebuildFragmentsResponse{}
-	_, err := m.options.Router.Pool().Call(ctx, m.topology.Load().getAddress(plan.DiskIds[0]), rpc.Request{
+	_, err := m.options.Router.Pool().Call(ctx, m.selectAddress(plan.DiskIds[0]), rpc.Request{
 		Method: protocol.Method_REBUILD_FRAGMENTS, Message: request, Response: response,
 	})
 	return response.IsDeclined, err
@@ -120,7 +123,7 @@ func (m *move) changeTarget(targetIndex int) {
 	fragmentIndex := int(m.plan.FragmentIndexes[targetIndex])
 	diskIDs := shard.RelocateFragments(m.plan.Expected, m.plan).DiskIds
 	diskIDs[fragmentIndex] = m.plan.Expected.DiskIds[fragmentIndex]
-	diskID, isFound := m.pickRepairTarget(diskIDs, fragmentIndex)
+	diskID, isFound := m.pickRepairTarget(diskIDs, fragmentIndex, m.computeRebuildReserve(m.plan.Expected))
 	if isFound {
 		m.releaseTarget()
 		m.plan.DiskIds[targetIndex] = diskID

@@ -22,7 +22,10 @@ func (t *topology) exceedsProvisionalLimit(
 
 // pickRepairTarget returns a disk that has not refused a fragment. It exceeds the limit on provisional disks only if
 // the fragment could otherwise not be rebuilt. The last choice is a disk that has refused one: it may have space again.
-func (l *leader) pickRepairTarget(diskIDs []protocol.DiskID, fragmentIndex int) (diskID protocol.DiskID, isFound bool) {
+// None lacks reserve.
+func (l *leader) pickRepairTarget(
+	diskIDs []protocol.DiskID, fragmentIndex int, reserve float32,
+) (diskID protocol.DiskID, isFound bool) {
 	topology := l.topology.Load()
 	exceedsLimit := func(targetID protocol.DiskID) bool {
 		return topology.exceedsProvisionalLimit(diskIDs, fragmentIndex, targetID)
@@ -35,7 +38,9 @@ func (l *leader) pickRepairTarget(diskIDs []protocol.DiskID, fragmentIndex int) 
 		exclusions = []func(protocol.DiskID) bool{exceedsLimitOrHasRefused, l.refusals.hasRefused, exceedsLimit, nil}
 	}
 	for _, isExcluded := range exclusions {
-		diskID, isFound = l.pickTarget(diskIDs, fragmentIndex, isExcluded)
+		diskID, isFound = l.pickTarget(diskIDs, fragmentIndex, func(targetID protocol.DiskID) bool {
+			return topology.lacksReserve(targetID, reserve) || ((isExcluded != nil) && isExcluded(targetID))
+		})
 		if isFound {
 			break
 		}

@@ -115,12 +115,12 @@ func (s *Service) pickTargetInClass(
 		targets, err := topology.picker.PreferClass(preferredClass).Pick(1, otherDiskIDs,
 			func(candidateID protocol.DiskID) bool {
 				return (isExcluded != nil && isExcluded(candidateID)) ||
-					!pool.IsResponsive(topology.getAddress(candidateID))
+					!pool.IsResponsive(s.selectAddress(candidateID))
 			})
 		if err != nil {
 			break
 		}
-		count := s.rebuildLoad.getCount(topology.getAddress(targets[0]))
+		count := s.rebuildLoad.getCount(s.selectAddress(targets[0]))
 		if count < bestCount {
 			diskID = targets[0]
 			bestCount = count
@@ -165,7 +165,7 @@ func (l *leader) planRepair(health stripeHealth) *protocol.ReplaceFragments {
 			if !fragments.HasIndex(fragmentIndex) {
 				continue
 			}
-			diskID, isFound := l.pickRepairTarget(diskIDs, fragmentIndex)
+			diskID, isFound := l.pickRepairTarget(diskIDs, fragmentIndex, l.computeRebuildReserve(health.stripe))
 			if isFound {
 				diskIDs[fragmentIndex] = diskID
 				plan.FragmentIndexes = append(plan.FragmentIndexes, uint32(fragmentIndex))
@@ -260,15 +260,22 @@ func (g *rebuildGroup) runTask(task func() error, releaseSlot func()) {
 	})
 }
 
+// waitForError returns the last error of the tasks, or nil.
+func (g *rebuildGroup) waitForError() error {
+	g.running.Wait()
+	lastError := g.lastError.Load()
+	if lastError == nil {
+		return nil
+	}
+	return *lastError
+}
+
 // waitForRebuilds returns the number of plans that succeeded.
 func (g *rebuildGroup) waitForRebuilds() int {
-	g.running.Wait()
-	failedCount := g.failedCount.Load()
-	if failedCount > 0 && g.leader.ctx.Err() == nil {
-		g.leader.logger.Warn(
-			"rebuilds failed and will be retried", "purpose", g.purpose, "count", failedCount, "last_error",
-			*g.lastError.Load(),
-		)
+	err := g.waitForError()
+	if (err != nil) && (g.leader.ctx.Err() == nil) {
+		g.leader.logger.Warn("rebuilds failed and will be retried",
+			"purpose", g.purpose, "count", g.failedCount.Load(), "last_error", err)
 	}
 	return int(g.succeededCount.Load())
 }

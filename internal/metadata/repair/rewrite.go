@@ -26,6 +26,8 @@ type rewrite struct {
 	header                        *protocol.StripeHeader
 	stagerAddress, checkerAddress string
 	purpose                       string
+	// reserve is the ratio of each disk that the new stripe leaves free.
+	reserve float32
 }
 
 // coding is the highest number of data fragments, and the number of parity fragments.
@@ -56,6 +58,7 @@ func (l *leader) planRewrite(
 		r.header.ParityFragmentCount = max(target.parityCount, settings.ParityFragmentCount)
 		err = r.header.Validate()
 		if err == nil {
+			r.reserve = r.computeReserve()
 			err = r.pickServers()
 		}
 		if err == nil {
@@ -71,14 +74,29 @@ func (r *rewrite) pickServers() error {
 	topology := r.topology.Load()
 	fragmentCount := int(r.header.DataFragmentCount + r.header.ParityFragmentCount)
 	diskIDs, err := topology.picker.Pick(max(fragmentCount, 2), nil, func(diskID protocol.DiskID) bool {
-		return !r.options.Router.Pool().IsResponsive(topology.getAddress(diskID))
+		return topology.lacksReserve(diskID, r.reserve) ||
+			!r.options.Router.Pool().IsResponsive(r.selectAddress(diskID))
 	})
 	if err != nil {
 		return err
 	}
-	r.stagerAddress = topology.getAddress(diskIDs[0])
-	r.checkerAddress = topology.getAddress(diskIDs[1])
+	r.stagerAddress = r.selectAddress(diskIDs[0])
+	r.checkerAddress = r.selectAddress(diskIDs[1])
 	return nil
+}
+
+// runSteps counts the stripe from its start, so that concurrent rewrites see each other in their reserves.
+func (r *rewrite) runSteps() error {
+	sizeBytes := computeStoredBytes(r.header.NewStripe())
+	r.addRewrittenBytes(sizeBytes)
+	err := r.hashSource()
+	if err == nil {
+		err = r.replaceStripe()
+	}
+	if err != nil {
+		r.addRewrittenBytes(-sizeBytes)
+	}
+	return err
 }
 
 // hashSource has the checker compute the header's SHA-256. An adoption may take the stripe even if it fails its check,
@@ -95,7 +113,7 @@ func (r *rewrite) hashSource() error {
 func (r *rewrite) replaceStripe() error {
 	r.header.AttemptId = r.newReplacementAttemptID(r.pack.Stripe)
 	stripe := &protocol.Stripe{}
-	request := &protocol.StageRewriteRequest{Source: r.source, Header: r.header}
+	request := &protocol.StageRewriteRequest{Source: r.source, Header: r.header, ReservedRatio: r.reserve}
 	err := r.callServer(r.stagerAddress, protocol.Method_STAGE_REWRITE, request, stripe)
 	if err == nil {
 		err = r.checkStripe(stripe)

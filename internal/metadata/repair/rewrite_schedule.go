@@ -2,8 +2,11 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -25,10 +28,6 @@ const (
 // isCompactionDue reports whether a pack should be rewritten for its dead bytes. A half dead one costs at most one
 // copied byte for each freed one. It waits for a read lease without a death, so a run that is being removed is skipped.
 func isCompactionDue(pack shard.SparsePack, shardTimeMs uint64, readLease time.Duration) bool {
-	// The space of an aborted write must return within three read leases, and the old stripe stays for one.
-	if pack.HasAbortedSpan {
-		return true
-	}
 	maxAge := maxDeadSpaceAge
 	if readLease <= maxTestLease {
 		maxAge = testDeadSpaceLeases * readLease
@@ -47,23 +46,64 @@ func (l *leader) mayRewrite() bool {
 
 func (t *topology) getRewriteInterval() time.Duration { return t.view.Settings().ReadLease() / 2 }
 
-// runRewrites repeats runPass. Each purpose has its own goroutine, since a pass can take weeks.
+// runRewrites repeats runPass. Each kind of pass has its own goroutine, since one can take weeks.
+// The first pass starts at once, since a term can be shorter than the interval. A failed one is repeated sooner.
 func (l *leader) runRewrites(purpose string, getInterval func(*topology) time.Duration, runPass func() error) {
-	for async.Sleep(l.ctx, async.AddJitter(getInterval(l.topology.Load()), 80, 120)) == nil {
-		if !l.mayRewrite() {
+	failureCount := 0
+	for delay := time.Duration(0); async.Sleep(l.ctx, delay) == nil; {
+		var err error
+		if l.mayRewrite() {
+			err = runPass()
+		}
+		topology := l.topology.Load()
+		delay = async.AddJitter(getInterval(topology), 80, 120)
+		if err == nil {
+			failureCount = 0
 			continue
 		}
-		err := runPass()
-		if err != nil {
-			l.logFailure(l.ctx, purpose, err)
-		}
+		l.logFailure(l.ctx, purpose, err)
+		delay = async.ComputeBackoff(failureCount, min(topology.getRetryInterval(), delay), delay)
+		failureCount++
 	}
 }
 
+// compactAbortedPacks drops the bytes of files that never committed. Their space must return within three read leases,
+// and the old stripe stays for one. So these rewrites have their own slots, and wait for no repair or other rewrite.
+func (l *leader) compactAbortedPacks() error {
+	group := &rebuildGroup{leader: l, purpose: purposeCompaction}
+	err := l.scanSparsePacks(func(pack shard.SparsePack) error {
+		if !pack.HasAbortedSpan {
+			return nil
+		}
+		releaseSlot, err := l.acquireRewriteSlot(l.ctx, l.abortedPackSlots)
+		if err == nil {
+			group.runTask(func() error { return l.compactPack(pack.ID) }, releaseSlot)
+		}
+		return err
+	})
+	return cmp.Or(group.waitForError(), err)
+}
+
+// compactPacks drops the bytes of deleted files.
 func (l *leader) compactPacks() error {
 	group := &rebuildGroup{leader: l, purpose: purposeCompaction}
 	defer group.waitForRebuilds()
 	var deadBytes uint64
+	err := l.scanSparsePacks(func(pack shard.SparsePack) error {
+		deadBytes += uint64(pack.DeadBytes)
+		readLease := l.topology.Load().view.Settings().ReadLease()
+		if pack.HasAbortedSpan || !isCompactionDue(pack, l.machine.GetStats().ShardTimeMs, readLease) {
+			return nil
+		}
+		return group.startRewrite(l.ctx, priorityMove, func() error { return l.compactPack(pack.ID) })
+	})
+	if err == nil {
+		l.deadBytes.Store(deadBytes)
+	}
+	return err
+}
+
+func (l *leader) scanSparsePacks(visit func(shard.SparsePack) error) error {
 	for cursor, hasPage := []byte(nil), true; hasPage; hasPage = cursor != nil {
 		packs, nextCursor, err := l.machine.ScanSparsePacks(l.options.Host.DB(), cursor, pageStripeCount)
 		if err != nil {
@@ -71,34 +111,36 @@ func (l *leader) compactPacks() error {
 		}
 		cursor = nextCursor
 		for _, pack := range packs {
-			deadBytes += uint64(pack.DeadBytes)
-			if !isCompactionDue(pack, l.machine.GetStats().ShardTimeMs, l.topology.Load().view.Settings().ReadLease()) {
-				continue
-			}
-			err = group.startRewrite(l.ctx, priorityMove, func() error { return l.compactPack(pack.ID) })
+			err = visit(pack)
 			if err != nil {
 				return err
 			}
 		}
 	}
-	l.deadBytes.Store(deadBytes)
 	return nil
+}
+
+func (s *Service) acquireRewriteSlot(ctx context.Context, slots *semaphore.Weighted) (release func(), _ error) {
+	weight := rebuildsPerRewrite * s.topology.Load().rebuildWeight
+	err := slots.Acquire(ctx, weight)
+	if err != nil {
+		return nil, err
+	}
+	return func() { slots.Release(weight) }, nil
 }
 
 // startRewrite is startTask for a rewrite. Rewrites wait for their own slots, so that no repair queues behind them.
 func (g *rebuildGroup) startRewrite(ctx context.Context, priority int, task func() error) error {
-	slots := g.leader.rewriteSlots
-	weight := rebuildsPerRewrite * g.leader.topology.Load().rebuildWeight
-	err := slots.Acquire(ctx, weight)
+	releaseSlot, err := g.leader.acquireRewriteSlot(ctx, g.leader.rewriteSlots)
 	if err != nil {
 		return err
 	}
 	err = g.startTask(ctx, priority, func() error {
-		defer slots.Release(weight)
+		defer releaseSlot()
 		return task()
 	})
 	if err != nil {
-		slots.Release(weight)
+		releaseSlot()
 	}
 	return err
 }
@@ -135,10 +177,7 @@ func (l *leader) rewritePack(pack *shard.PackRecord, purpose string, codings ...
 	source := &protocol.RewriteSource{Stripe: pack.Stripe, Ranges: pack.StoredRanges}
 	planned, err := l.planRewrite(pack, source, purpose, codings...)
 	if err == nil {
-		err = planned.hashSource()
-	}
-	if err == nil {
-		err = planned.replaceStripe()
+		err = planned.runSteps()
 	}
 	if err == nil {
 		return nil

@@ -25,8 +25,3 @@ func TestCompactionSchedule(t *testing.T) {
 		require.True(t, isCompactionDue(pack, dueMs, test.readLease), name)
 	}
 }
-
-func TestPackWithAbortedSpanIsDueAtOnce(t *testing.T) {
-	pack := shard.SparsePack{LiveBytes: 100, DeadBytes: 1, HasAbortedSpan: true}
-	require.True(t, isCompactionDue(pack, 0, 5*time.Minute))
-}

@@ -150,7 +150,7 @@ func (s *rewriteSearch) matchFragment(ctx context.Context, fragment storedFragme
 func (s *rewriteSearch) readHeader(ctx context.Context, fragment storedFragment) (*protocol.StripeHeader, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	block, err := s.options.Router.Pool().Call(ctx, s.topology.Load().getAddress(fragment.diskID), rpc.Request{
+	block, err := s.options.Router.Pool().Call(ctx, s.selectAddress(fragment.diskID), rpc.Request{
 		Method: protocol.Method_READ_FRAGMENT,
 		Message: &protocol.ReadFragmentRequest{
 			DiskId: fragment.diskID, FragmentId: fragment.id[:], BlockCount: 1, IsBackground: true,

@@ -170,7 +170,7 @@ func (s *search) searchDisk(ctx context.Context, diskID protocol.DiskID) error {
 	for cursor := firstID[:]; len(cursor) > 0; {
 		page := &protocol.ListFragmentsResponse{}
 		pageCtx, cancel := context.WithTimeout(ctx, checkTimeout)
-		_, err := s.options.Router.Pool().Call(pageCtx, topology.getAddress(diskID), rpc.Request{
+		_, err := s.options.Router.Pool().Call(pageCtx, s.selectAddress(diskID), rpc.Request{
 			Method:   protocol.Method_LIST_FRAGMENTS,
 			Message:  &protocol.ListFragmentsRequest{DiskId: diskID, ShardId: s.shardID, Cursor: cursor},
 			Response: page,

@@ -53,9 +53,11 @@ type Service struct {
 	digestSlots        *semaphore.Weighted
 	rebuildSlots       *semaphore.Weighted
 	rewriteSlots       *semaphore.Weighted
+	abortedPackSlots   *semaphore.Weighted
 	adoptionSlots      *semaphore.Weighted
 	rebuildLoad        serverLoad
 	refusals           refusalTable
+	rewrittenBytes     rewrittenBytes
 	promptAuditLimiter *rate.Limiter
 	indexLimiter       *rate.Limiter
 	// activeRepairCount counts the rebuilds below priorityMove that hold or await a slot.
@@ -82,6 +84,7 @@ func Start(options Options) *Service {
 		digestSlots:        semaphore.NewWeighted(maxConcurrentDigests),
 		rebuildSlots:       semaphore.NewWeighted(rebuildCapacity),
 		rewriteSlots:       semaphore.NewWeighted(rebuildCapacity),
+		abortedPackSlots:   semaphore.NewWeighted(rebuildCapacity),
 		adoptionSlots:      semaphore.NewWeighted(rebuildCapacity),
 		promptAuditLimiter: rate.NewLimiter(promptAuditFragmentsPerSecond, maxPageFragments),
 		indexLimiter:       rate.NewLimiter(maxIndexCommandsPerSecond, 1),

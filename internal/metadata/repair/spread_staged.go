@@ -38,7 +38,7 @@ func (s *Service) SpreadStagedStripe(ctx context.Context, stripe *protocol.Strip
 	request := &protocol.RebuildFragmentsRequest{
 		Stripe: stripe, AttemptId: stripe.AttemptId, FragmentIndexes: plan.FragmentIndexes, DiskIds: plan.DiskIds,
 	}
-	_, err := s.options.Router.Pool().Call(ctx, s.topology.Load().getAddress(plan.DiskIds[0]), rpc.Request{
+	_, err := s.options.Router.Pool().Call(ctx, s.selectAddress(plan.DiskIds[0]), rpc.Request{
 		Method: protocol.Method_REBUILD_FRAGMENTS, Message: request,
 	})
 	if err != nil {

@@ -54,6 +54,8 @@ type topology struct {
 	minPlacementEpoch   uint64
 	metadataServerCount int
 	rebuildWeight       int64
+	// capacityBytes sums the healthy disks.
+	capacityBytes uint64
 }
 
 func newTopology(view *clustermap.View) *topology {
@@ -76,6 +78,8 @@ func newTopology(view *clustermap.View) *topology {
 		health := diskHealth{state: state, isUnreachable: view.IsDiskUnreachable(disk)}
 		if health != (diskHealth{}) {
 			t.health[disk.Id] = health
+		} else {
+			t.capacityBytes += disk.CapacityBytes
 		}
 		t.hasReturnedDisk = t.hasReturnedDisk || disk.IsReturned
 		if disk.IsReplaced && state == protocol.State_STATE_LOST {
@@ -102,8 +106,9 @@ func newTopology(view *clustermap.View) *topology {
 	return t
 }
 
-func (t *topology) getAddress(diskID protocol.DiskID) string {
-	return t.view.NodeByDisk(diskID).GetAddress()
+// selectAddress returns the address of the disk's server or of a tunnel to it, or "" for a disk that the map lacks.
+func (s *Service) selectAddress(diskID protocol.DiskID) string {
+	return s.options.Router.SelectStorageAddress(s.topology.Load().view.NodeByDisk(diskID))
 }
 
 // getRetryInterval is the shortest wait before unfinished work is tried again.

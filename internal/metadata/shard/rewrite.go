@@ -116,6 +116,8 @@ type PackRecord struct {
 	StoredRanges, LiveRanges rangeset.Set
 	// Displaced is nil, or the stripe that held those spans. Its fragments are deleted after the confirmation.
 	Displaced *protocol.RewriteSource
+	// HasAbortedSpan means that the stripe holds a file that never committed.
+	HasAbortedSpan bool
 }
 
 // FindPack returns nil if the pack does not exist.
@@ -125,9 +127,11 @@ func (s *Shard) FindPack(db *pebble.DB, packID protocol.AttemptID) (*PackRecord,
 		if located == nil {
 			return nil, nil
 		}
+		usage := r.readPackUsage(packID[:], located)
 		return &PackRecord{
 			ID: packID, Stripe: located.attempt.Stripe, StoredRanges: located.storedRanges,
-			LiveRanges: r.readPackUsage(packID[:], located).LiveRanges, Displaced: r.findDisplacedStripe(packID[:]),
+			LiveRanges: usage.LiveRanges, Displaced: r.findDisplacedStripe(packID[:]),
+			HasAbortedSpan: usage.HasAbortedSpan,
 		}, nil
 	})
 }

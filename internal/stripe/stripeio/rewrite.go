@@ -156,9 +156,8 @@ func interleaveHeader(header *protocol.StripeHeader, payload []byte) *buffer.Buf
 }
 
 // StageRewrite is Stage for the stripe that header describes, with the bytes that source holds.
-func (t *Transfer) StageRewrite(
-	ctx context.Context, source *protocol.RewriteSource, header *protocol.StripeHeader,
-) (*protocol.Stripe, error) {
+func (t *Transfer) StageRewrite(ctx context.Context, request *protocol.StageRewriteRequest) (*protocol.Stripe, error) {
+	source, header := request.Source, request.Header
 	err := header.Validate()
 	if err != nil {
 		return nil, err
@@ -170,7 +169,8 @@ func (t *Transfer) StageRewrite(
 	data := interleaveHeader(header, payload.Bytes)
 	payload.Release()
 	defer data.Release()
-	return t.stageStripe(ctx, header.NewStripe(), data.Bytes, t.findMajorityClass(source.Stripe), false)
+	options := stageOptions{class: t.findMajorityClass(source.Stripe), reservedRatio: request.ReservedRatio}
+	return t.stageStripe(ctx, header.NewStripe(), data.Bytes, options)
 }
 
 // findMajorityClass returns the class that a rewrite keeps, so that it brings no demoted pack back to flash.

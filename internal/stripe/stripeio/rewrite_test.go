@@ -45,7 +45,7 @@ func newTestHeader(
 }
 
 func (f *fixture) stageRewrite(source *protocol.RewriteSource, header *protocol.StripeHeader) *protocol.RewriteSource {
-	stripe, err := f.transfer.StageRewrite(f.t.Context(), source, header)
+	stripe, err := f.transfer.StageRewrite(f.t.Context(), &protocol.StageRewriteRequest{Source: source, Header: header})
 	require.NoError(f.t, err)
 	return &protocol.RewriteSource{Stripe: stripe, Ranges: header.Ranges}
 }

@@ -26,9 +26,18 @@ const (
 	minRetryCount = 8
 )
 
+type stageOptions struct {
+	// class is preferred for the remaining writes.
+	class protocol.DiskClass
+	// isPlaintext and reservedRatio are those of each WriteFragmentRequest.
+	isPlaintext   bool
+	reservedRatio float32
+}
+
 // staging is the state of one Stage call.
 type staging struct {
 	batch
+	stageOptions
 	transfer *Transfer
 	// stripe.DiskIds[i] is 0 until fragment i is durable.
 	stripe       *protocol.Stripe
@@ -37,12 +46,9 @@ type staging struct {
 	parityCount  int
 	missingCount int
 	hedgeCount   int
-	// class is preferred for the remaining writes.
-	class protocol.DiskClass
 	// subset, unless nil, also seeds the replacements and hedges, so that those of many stripes share connections.
 	subset      *placement.Subset
 	clientKeyID string
-	isPlaintext bool
 
 	// failedDiskIDs are not tried again before the next backoff.
 	failedDiskIDs []protocol.DiskID
@@ -86,12 +92,12 @@ func (t *Transfer) StagePack(
 		Checksums:         make([]uint64, fragmentCount),
 	}
 	class := placement.ChooseClass(stripe.FragmentSize() / max(spanCount, 1))
-	return t.stageStripe(ctx, stripe, data, class, isPlaintext)
+	return t.stageStripe(ctx, stripe, data, stageOptions{class: class, isPlaintext: isPlaintext})
 }
 
 // stageStripe sets the disks and the checksums of stripe. data is the concatenation of its data fragments.
 func (t *Transfer) stageStripe(
-	ctx context.Context, stripe *protocol.Stripe, data []byte, class protocol.DiskClass, isPlaintext bool,
+	ctx context.Context, stripe *protocol.Stripe, data []byte, options stageOptions,
 ) (*protocol.Stripe, error) {
 	dataCount := int(stripe.DataFragmentCount)
 	parityCount := len(stripe.DiskIds) - dataCount
@@ -101,8 +107,7 @@ func (t *Transfer) stageStripe(
 	defer scratch.Release()
 
 	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
-	s.class = class
-	s.isPlaintext = isPlaintext
+	s.stageOptions = options
 	s.stripe = stripe
 	s.tables = tables
 	for index := range fragments {
@@ -398,6 +403,7 @@ func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID protoco
 			LimitsHideableDisks: true,
 			IsPlaintext:         s.isPlaintext,
 			IsBackground:        s.stripe.HeaderSize > 0,
+			ReservedRatio:       s.reservedRatio,
 		},
 		Payload: s.fragments[fragmentIndex : fragmentIndex+1],
 		IsBulk:  len(s.fragments[fragmentIndex]) > bulkBytes,

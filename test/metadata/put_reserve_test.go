@@ -1,0 +1,117 @@
+package metadata_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+const fillObjectCount = 150
+
+// fillStorageDisks stores stripes with fragments of 128 KiB, and shrinks each disk until usedRatio is used.
+func (f *fixture) fillStorageDisks(usedRatio float64) {
+	// A disk keeps 2 MiB for itself.
+	const diskReserveBytes = 2 << 20
+	for index := range fillObjectCount {
+		f.putObject(fmt.Sprint("old-", index), 512<<10)
+	}
+	for _, node := range f.ListNodes(config.RoleStorage) {
+		usedBytes := float64(node.GetFileSystem().GetAllocatedBytes("/"))
+		node.GetFileSystem().SetCapacity(int64(usedBytes/usedRatio) + diskReserveBytes)
+	}
+	time.Sleep(2 * time.Minute)
+}
+
+// countRecodedObjects counts the objects of fillStorageDisks that lack the cluster's coding.
+func (f *fixture) countRecodedObjects() (recodedCount int) {
+	for index := range fillObjectCount {
+		if f.listCodings(fmt.Sprint("old-", index))[0] != "4+2" {
+			recodedCount++
+		}
+	}
+	return recodedCount
+}
+
+func (f *fixture) countDegradedStripes() uint64 {
+	status, err := f.GetStatus()
+	require.NoError(f.t, err)
+	return status.DegradedStripeCount
+}
+
+func TestRebuildOfZoneLeavesSpaceForPuts(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 9
+		options.Settings.ShardCount = 1
+		options.Settings.RepairDelay.Duration = 10 * time.Second
+		options.ConfigureServer = func(server *config.Server) { server.Zone = getZone(server.Name) }
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.fillStorageDisks(0.7)
+		for _, node := range f.listZoneServers("zone-0") {
+			node.PowerOff()
+		}
+		time.Sleep(2 * time.Minute)
+		require.Positive(t, f.countDegradedStripes())
+		require.Less(t, f.countDegradedStripes(), uint64(100), "the rebuild uses the space above the reserve")
+		f.putFullStripes("new-", 8)
+		f.requireContents()
+	})
+}
+
+// Each disk has less free space than the largest reserve, and the lost one has a thousandth of the fragments.
+func TestSmallRepairEndsOnNearlyFullCluster(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 7
+		options.Settings.ShardCount = 1
+		options.Settings.RepairDelay.Duration = 3 * time.Minute
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putObject("small", 512<<10)
+		f.GetNode(f.listStripeNodes("small")[0]).PowerOff()
+		f.fillStorageDisks(0.96)
+		require.EqualValues(t, 1, f.countDegradedStripes())
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, f.countDegradedStripes())
+	})
+}
+
+// The disks shrink after the command, so its estimate cannot refuse it.
+func TestRecodingThatDoesNotFitLeavesSpaceForPuts(t *testing.T) {
+	runSimulation(t, configureRecoding, func(t *testing.T, f *fixture) {
+		f.setCoding(client.Coding{DataFragments: 3, ParityFragments: 3}, 3*time.Minute)
+		f.fillStorageDisks(0.8)
+		time.Sleep(3 * time.Minute)
+		require.Positive(t, f.countRecodedObjects())
+		require.Less(t, f.countRecodedObjects(), fillObjectCount)
+		f.putFullStripes("new-", 10)
+		f.requireContents()
+	})
+}
+
+func TestRecodingThatFreesSpaceLeavesSpaceForPutsMeanwhile(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.StorageCount = 12
+		options.Settings.ReadLease.Duration = time.Minute
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.fillStorageDisks(0.85)
+		f.setCoding(client.Coding{DataFragments: 8, ParityFragments: 2}, 0)
+		time.Sleep(40 * time.Second)
+		require.Positive(t, f.countRecodedObjects())
+		f.putFullStripes("new-", 10)
+		startTime := time.Now()
+		for f.countRecodedObjects() < fillObjectCount {
+			require.Less(t, time.Since(startTime), time.Hour)
+			time.Sleep(time.Minute)
+		}
+		f.requireContents()
+	})
+}
