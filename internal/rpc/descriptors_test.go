@@ -1,11 +1,16 @@
 package rpc
 
 import (
+	"context"
+	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -72,5 +77,64 @@ func TestDescriptorExhaustionIsNotAttributedToServer(t *testing.T) {
 		require.ErrorIs(t, err, ErrLocalResource)
 		require.ErrorContains(t, err, "limit of 200 file descriptors")
 		require.True(t, pool.IsResponsive(f.address))
+	})
+}
+
+// silentNetwork reaches only address. Every other dial is counted, and never ends.
+type silentNetwork struct {
+	TCP
+	address   string
+	dialCount *atomic.Int64
+}
+
+func (n silentNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address == n.address {
+		return n.TCP.Dial(ctx, address)
+	}
+	n.dialCount.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestFullCacheBoundsDialsAndPassesSilentServers(t *testing.T) {
+	runWithDescriptorLimit(t, func(f *fixture) {
+		const silentCount = testDescriptorLimit + 4*maxReplacementCount
+		network := silentNetwork{address: f.address, dialCount: &atomic.Int64{}}
+		healthyPool := f.newPool(t)
+		f.poolOptions.Network = network
+		pool := f.newPool(t)
+		require.NoError(t, f.callEcho(pool))
+		startTime := time.Now()
+		for index := range silentCount {
+			pool.Connect(fmt.Sprint("silent-", index))
+		}
+		time.Sleep(replacementSlotTimeout / 2)
+		dialCount := network.dialCount.Load()
+		roundCount := 1 + int64(time.Since(startTime)/replacementSlotTimeout)
+		require.LessOrEqual(t, dialCount, testDescriptorLimit+roundCount*maxReplacementCount)
+		require.NoError(t, f.callEcho(healthyPool))
+	})
+}
+
+func TestWaitForReplacementSlotIsNotAttributedToServer(t *testing.T) {
+	runWithDescriptorLimit(t, func(f *fixture) {
+		for range testDescriptorLimit {
+			require.NoError(t, f.callEcho(f.newPool(t)))
+		}
+		require.NoError(t, outboundSockets.replacementSlots.Acquire(t.Context(), maxReplacementCount))
+		pool, abandonedPool := f.newPool(t), f.newPool(t)
+		_, result := f.startCall(pool, Request{Method: methodEcho})
+		abandonedCall, _ := f.startCall(abandonedPool, Request{Method: methodEcho})
+		time.Sleep(2 * unresponsiveCheckCount * pingInterval)
+		require.True(t, pool.IsResponsive(f.address))
+		abandonedCall.Cancel()
+		_, err := abandonedCall.Result()
+		require.ErrorIs(t, err, context.Canceled)
+		require.ErrorContains(t, err, "limit of 200 file descriptors")
+
+		outboundSockets.replacementSlots.Release(maxReplacementCount)
+		require.NoError(t, <-result)
+		require.Eventually(t, func() bool { return !abandonedPool.HasConnection(f.address) }, time.Minute, pingInterval)
+		require.True(t, abandonedPool.IsResponsive(f.address))
 	})
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,9 @@ func (p *Pending) abort(cause error) {
 	}
 	c := p.connection
 	c.takeCall(p.id, false)
+	if c.isAwaitingSlot.Load() {
+		cause = fmt.Errorf("%w while the connection waited for a descriptor: %s", cause, describeDescriptorLimit())
+	}
 	var notifiesServer bool
 	isEnded := p.end(nil, func(mayHaveArrived bool) error {
 		notifiesServer = p.isCancellable && mayHaveArrived

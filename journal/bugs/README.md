@@ -321,6 +321,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Beside busy peers, a lossy metadata server kept its leaderships for 20 s](busy-peers-delay-handover.md)
 - [A hung metadata disk held requests that the next leader could answer](hung-metadata-disk-holds-requests.md)
 - [A metadata server with a hung disk was never replaced](hung-metadata-disk-is-never-replaced.md)
+- [Snapshots to a hung disk delayed those to healthy servers](hung-disk-delays-other-snapshots.md)
 - [A leader whose disk reads hung kept its shards](hung-reads-keep-leadership.md)
 - [Metadata disks filled to their last byte, and stayed full](metadata-disks-fill-for-good.md)
 - [One flipped bit in a metadata server's MANIFEST returned older versions](metadata-manifest-stale-reads.md)
@@ -536,7 +537,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A client refuses its ordinary load for good after one overload](overload-never-ends.md)
 - [A run failed on a slow link, or at overloaded storage servers](stripe-timeout-ignores-queue.md)
 - [A stripe retried at the same overloaded server](retry-draws-overloaded-disk.md)
-- [A process past its descriptor limit stalls long after a spike](descriptor-limit-stalls-process.md) (open)
+- [A process past its descriptor limit stalled long after a spike](descriptor-limit-stalls-process.md)
 
 ## The native client: local files, pipes and signals
 

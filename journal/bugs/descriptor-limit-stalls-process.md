@@ -1,6 +1,6 @@
-# A process past its descriptor limit stalls long after a spike
+# A process past its descriptor limit stalled long after a spike
 
-**Open.** Found by a tester (a model). 3,000 clients in one process need 33,000 connections, and had 8,192 descriptors. They sent 200 puts a second without a failure, and then 2,000 a second for 5 s.
+Found by a tester (a model). 3,000 clients in one process need 33,000 connections, and had 8,192 descriptors. They sent 200 puts a second without a failure, and then 2,000 a second for 5 s.
 In one run, 88% of the puts of the next 60 s failed; in another, 79%, 32% and 2% in successive 15 s. In a later run, only one put failed from 30 s after the spike. The errors call healthy servers silent. With 1,200 clients or fewer, the process recovered within 30 s.
 
 **Cause.** In a goroutine profile, 40,000 goroutines waited for `socketCache.mutex`. If no connection is idle, `takeIdleConnection` visits each one twice under that mutex, up to 20 times for each dial.
@@ -13,6 +13,18 @@ A new connection needs the mutex before its handshake, and a failed one before i
 
 In the first CPU profile, `hedgeStragglers` and `pickDisk` took half of the time. Neither attempt was kept.
 
-**Not tried.** A bound on the concurrent dials of the whole process, whose wait does not count as a server's silence.
+**Fix.** Three invariants were missing.
 
-**Test.** The scenario `limits/descriptor_limit_stalls_process`, which is expected to fail.
+| Invariant | Mechanism |
+|---|---|
+| An eviction takes amortized constant time | A search drops each connection with a call from its list, and the end of the last call returns it. |
+| A full cache runs a bounded number of handshakes | 128 slots for the process, in arrival order. A handshake holds one for 300 ms at most, so dead servers block nothing. A dial whose calls have all ended is dropped. |
+| A local wait is no silence of the server | The liveness monitor starts with the dial, and each try without a descriptor resets it. A call that ends in the queue names the descriptor limit. |
+
+A dial without a descriptor also keeps trying for as long as other connections release theirs. A process below three quarters of its limit never waits.
+
+**Result.** In the scenario above, on four cores of a busy machine, 18,196 of the 19,000 puts from the spike on failed before the change, and none afterwards. The slowest put took 16 s, and 15 s after the spike 0.6 s.
+
+**Cost.** Each dial takes the cache's mutex three times instead of twice. A call takes it only if a search has visited its connection.
+
+**Tests.** `TestFullCacheBoundsDialsAndPassesSilentServers` and `TestWaitForReplacementSlotIsNotAttributedToServer`.

@@ -39,6 +39,8 @@ type networkFaults struct {
 	refusesConnections bool
 	// extraDelays is added to the batches that each node sends.
 	extraDelays map[protocol.NodeID]time.Duration
+	// hungNodeID, unless 0, answers no snapshot chunk.
+	hungNodeID protocol.NodeID
 	// isBlocked drops the batches for which it returns true.
 	isBlocked func(fromID, toID protocol.NodeID, batch []byte) bool
 }
@@ -99,7 +101,11 @@ func (t testTransport) IsReachable(nodeID protocol.NodeID) bool {
 	return !t.cluster.faults.Load().refusesConnections || t.cluster.getHost(nodeID) != nil
 }
 
-func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID protocol.NodeID, chunk []byte) error {
+func (t testTransport) SendSnapshotChunk(ctx context.Context, nodeID protocol.NodeID, chunk []byte) error {
+	if nodeID == t.cluster.faults.Load().hungNodeID {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	time.Sleep(networkDelay + t.cluster.faults.Load().chunkDelay)
 	host := t.cluster.getHost(nodeID)
 	if host == nil || t.isBlocked(nodeID, chunk) || t.cluster.random.IntN(100) < t.cluster.faults.Load().lossPercent {

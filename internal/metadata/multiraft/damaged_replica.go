@@ -124,23 +124,26 @@ func (l *eventLoop) receiveSnapshotRequest(g *group, m *incomingMessage) {
 	h := l.host
 	isLeader := g.leadership != nil
 	canReplaceLeader := (g.leaderID == raft.None) && (g.appliedIndex.Load() >= m.index)
-	isBusy := g.isSendingRequestedSnapshot || (l.snapshotAdmission.activeCount >= maxOutgoingSnapshots)
-	if (!isLeader && !canReplaceLeader) || isBusy || g.isInMinority.Load() {
+	if (!isLeader && !canReplaceLeader) || g.isSendingRequestedSnapshot || g.isInMinority.Load() {
+		return
+	}
+	nodeID := getNodeID(m.from)
+	hasSlot := l.snapshotAdmission.acquireSlot(g, nodeID)
+	if !hasSlot {
 		return
 	}
 	g.isSendingRequestedSnapshot = true
-	l.snapshotAdmission.activeCount++
 	h.tasks.Go(func() {
 		err := h.sendRequestedSnapshot(g, m, isLeader)
 		if err != nil {
 			h.options.Logger.Warn("requested snapshot was not sent",
-				"group_id", g.GroupID, "peer_node_id", getNodeID(m.from), "error", err)
+				"group_id", g.GroupID, "peer_node_id", nodeID, "error", err)
 		} else {
 			h.metrics.sentSnapshots.Inc()
 		}
 		h.inbox.addCommand(func() {
 			g.isSendingRequestedSnapshot = false
-			l.releaseSnapshotSlot()
+			l.releaseSnapshotSlot(nodeID)
 		})
 	})
 }

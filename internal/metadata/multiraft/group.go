@@ -71,14 +71,13 @@ type group struct {
 	applyTasks []*applyTask
 
 	// leaderIncarnation is the incarnation of the host that sent the last append or heartbeat.
-	leaderIncarnation  uint64
-	takeover           pendingTakeover
-	election           electionState
-	silentLeaderTicks  int
-	awaitsSnapshotSlot bool
-	leadership         *leadership // nil unless Raft's state is leader
-	desired            desiredMembership
-	exchange           checksumExchange
+	leaderIncarnation uint64
+	takeover          pendingTakeover
+	election          electionState
+	silentLeaderTicks int
+	leadership        *leadership // nil unless Raft's state is leader
+	desired           desiredMembership
+	exchange          checksumExchange
 	// identifiedTerm is the last term in which proposeHistoryID has appended an entry.
 	identifiedTerm uint64
 	history        logHistory
@@ -284,8 +283,7 @@ func (g *group) loadState(db *pebble.DB, initialVoters []uint64) (appliedState, 
 // raftStorage completes raft.Storage.
 type raftStorage struct {
 	*raftlog.Group
-	group     *group
-	admission *snapshotAdmission
+	group *group
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -297,10 +295,6 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot returns only a lower bound on the index. sendSnapshot reads the actual state later.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	isAdmitted := s.admission.admit(s.group)
-	if !isAdmitted {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable
-	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.group.appliedIndex.Load())}}, nil
 }
 
@@ -318,7 +312,7 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 	g.flushedIndex = state.index
 	g.appliedIndex.Store(state.index)
 	g.node, err = raft.NewRawNode(&raft.Config{
-		ID: g.ReplicaID, Storage: raftStorage{g.log, g, &l.snapshotAdmission}, Applied: state.index,
+		ID: g.ReplicaID, Storage: raftStorage{g.log, g}, Applied: state.index,
 		ElectionTick: raftElectionTicks, HeartbeatTick: 1,
 		// The in-flight limit is per group, and a returning peer catches up in all groups at once.
 		MaxSizePerMsg: 64 << 10, MaxInflightBytes: 256 << 10, MaxInflightMsgs: 512, MaxCommittedSizePerReady: 1 << 20,

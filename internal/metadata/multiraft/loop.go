@@ -87,7 +87,6 @@ func (l *eventLoop) runUntilStopped() (err error) {
 			l.tick()
 		}
 		l.processDirtyGroups()
-		l.snapshotAdmission.admittedCount = 0
 		l.startWitnessRequest()
 		l.startWrite()
 		l.sendQueuedBatches()

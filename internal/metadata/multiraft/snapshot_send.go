@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,32 +33,42 @@ type chunkHeader struct {
 // Flag of a kindSnapshotChunk batch.
 const flagLastChunk = 1
 
-// snapshotAdmission limits the outgoing snapshots before Raft chooses their indexes.
-// A snapshot that waited afterwards would need the log from the start of its wait.
+// snapshotAdmission divides maxOutgoingSnapshots among the nodes that are receiving one. A node gets its share even
+// while another exceeds it, so a hung or slow receiver blocks no other. The zero value has no receiver.
 type snapshotAdmission struct {
-	// admittedCount is reset by each iteration of the event loop, which also starts what it admitted.
-	activeCount, admittedCount int
-	waitingGroups              []*group
+	// activeCounts holds no 0.
+	activeCounts map[protocol.NodeID]int
+	// waitingGroups holds the groups that were refused a slot, by receiver.
+	waitingGroups map[protocol.NodeID]map[*group]bool
 }
 
-func (a *snapshotAdmission) admit(g *group) bool {
-	if a.activeCount+a.admittedCount < maxOutgoingSnapshots {
-		a.admittedCount++
+// acquireSlot reports whether g may send to nodeID now. If so, the caller later calls releaseSnapshotSlot.
+func (a *snapshotAdmission) acquireSlot(g *group, nodeID protocol.NodeID) bool {
+	if a.activeCounts == nil {
+		a.activeCounts, a.waitingGroups = map[protocol.NodeID]int{}, map[protocol.NodeID]map[*group]bool{}
+	}
+	activeCount := a.activeCounts[nodeID]
+	if (activeCount == 0) || (activeCount < maxOutgoingSnapshots/len(a.activeCounts)) {
+		a.activeCounts[nodeID]++
+		delete(a.waitingGroups[nodeID], g)
 		return true
 	}
-	if !g.awaitsSnapshotSlot {
-		g.awaitsSnapshotSlot, a.waitingGroups = true, append(a.waitingGroups, g)
+	if a.waitingGroups[nodeID] == nil {
+		a.waitingGroups[nodeID] = map[*group]bool{}
 	}
+	a.waitingGroups[nodeID][g] = true
 	return false
 }
 
-// releaseSnapshotSlot sends the next waiting group a heartbeat, whose response makes Raft ask again.
-func (l *eventLoop) releaseSnapshotSlot() {
+// releaseSnapshotSlot sends a waiting group a heartbeat, whose response makes Raft ask again.
+func (l *eventLoop) releaseSnapshotSlot(nodeID protocol.NodeID) {
 	a := &l.snapshotAdmission
-	for a.activeCount--; len(a.waitingGroups) > 0; {
-		g := a.waitingGroups[0]
-		g.awaitsSnapshotSlot = false
-		a.waitingGroups = slices.Delete(a.waitingGroups, 0, 1)
+	a.activeCounts[nodeID]--
+	if a.activeCounts[nodeID] == 0 {
+		delete(a.activeCounts, nodeID)
+	}
+	for g := range a.waitingGroups[nodeID] {
+		delete(a.waitingGroups[nodeID], g)
 		if g.leadership != nil {
 			l.stepLocal(g, raftpb.MsgBeat)
 			return
@@ -75,27 +84,33 @@ func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
 	if leader == nil {
 		return
 	}
+	nodeID := getNodeID(replicaID)
+	hasSlot := l.snapshotAdmission.acquireSlot(g, nodeID)
+	if !hasSlot {
+		// Raft chooses a new index when it asks again. A snapshot that waited would need the log from its present one.
+		g.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
+		return
+	}
 	sentBytes := &atomic.Int64{}
 	leader.snapshotBytes[replicaID] = sentBytes
-	l.snapshotAdmission.activeCount++
 	h.tasks.Go(func() {
 		startTime := time.Now()
 		err := h.sendSnapshot(g, leader.term, replicaID, newRandomID(), sentBytes)
 		isRefused := (err != nil) && (protocol.GetCode(err) == protocol.Code_DISK_FULL)
 		if isRefused {
-			h.inbox.addCommand(l.releaseSnapshotSlot)
+			h.inbox.addCommand(func() { l.releaseSnapshotSlot(nodeID) })
 			h.waitAfterRefusal(time.Since(startTime))
 		}
 		h.inbox.addCommand(func() {
 			if !isRefused {
-				l.releaseSnapshotSlot()
+				l.releaseSnapshotSlot(nodeID)
 			}
 			if g.leadership != leader {
 				return
 			}
 			if err != nil {
 				h.options.Logger.Warn(
-					"snapshot was not sent", "group_id", g.GroupID, "peer_node_id", getNodeID(replicaID), "error", err,
+					"snapshot was not sent", "group_id", g.GroupID, "peer_node_id", nodeID, "error", err,
 				)
 				g.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
 				return

@@ -33,6 +33,27 @@ func TestSlowSnapshotsAreSentOnce(t *testing.T) {
 	})
 }
 
+func TestHungReceiverDelaysNoOtherSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const groupCount = maxOutgoingSnapshots + 2
+		c := startCluster(t, 5, 5, groupCount)
+		c.moveLeaders(1)
+		c.crash(4)
+		c.crash(5)
+		c.commitEntries(8, 100_000)
+		time.Sleep(2 * flushDelay)
+		c.faults.Store(&networkFaults{hungNodeID: 4})
+		c.restart(4)
+		time.Sleep(5 * time.Second)
+		c.restart(5)
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, groupCount, getCount(c.getHost(1).metrics.sentSnapshots))
+		c.faults.Store(&networkFaults{})
+		time.Sleep(snapshotChunkTimeout)
+		c.requireConvergence(1, 2, 3, 4, 5)
+	})
+}
+
 func TestReceivedSnapshotIsCompressed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount, entryBytes = 64, 100_000
