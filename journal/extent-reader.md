@@ -20,7 +20,7 @@ The exception is a sequence whose predecessor consumed at least 256 KiB: it fetc
 **Why it is safe.** An extent holds its own offset and verified bytes of the Reader's version, so the policy, the order of calls and a discard affect only the speed. Its buffers are released
 when no call uses it. A stream hashes a whole extent before it delivers any of it. An extent that has failed before a call began is fetched again, so an old outage fails no later read.
 
-It adds no message, so nothing changes at 1,000 servers. Read-ahead is reserved from the client's memory budget, as before.
+It adds no message, so nothing changes at 1,000 servers. Read-ahead is reserved from the client's memory budget, and so is [what an idle sequence keeps](bugs/mount-memory-grew-with-open-files.md).
 
 ## Abandoned responses of the gateway
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"math"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,8 +15,10 @@ var dotNames = []string{".", ".."}
 // directoryHandle holds one listing, so that a run cannot change between two replies.
 // The kernel sends the requests of one handle one at a time.
 type directoryHandle struct {
-	entries  []namespace.Entry
-	isListed bool
+	// The offsets are those of dotNames, of runEntries, and of otherEntries, in that order.
+	runEntries   namespace.RunListing
+	otherEntries packedListing
+	isListed     bool
 }
 
 func (s *fileSystem) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -41,34 +44,49 @@ func (s *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.D
 	})
 }
 
-// readDirectory calls add until that reports a full reply. Its entry is nil for dotNames.
+// readDirectory calls add until that reports a full reply. Its entry is nil unless a manifest lists it.
 func (s *fileSystem) readDirectory(in *fuse.ReadIn, add func(fuse.DirEntry, *namespace.Entry) bool) fuse.Status {
 	handle := s.directories.getHandle(in.Fh)
 	directory := s.nodes.getEntry(in.NodeId)
 	if (in.Offset == 0) || !handle.isListed {
-		list := func() ([]namespace.Entry, error) { return s.names.List(*directory) }
-		entries, err := runUntilKilled(in.Pid, list, nil)
+		list := func() (namespace.Listing, error) { return s.names.List(*directory) }
+		listing, err := runUntilKilled(in.Pid, list, nil)
 		if err != nil {
 			return s.convertError("list", directory.ID.Path, err)
 		}
-		*handle = directoryHandle{entries: entries, isListed: true}
+		*handle = directoryHandle{listing.RunEntries, packListing(listing.OtherEntries), true}
 	}
-	dotCount := uint64(len(dotNames))
-	for offset := in.Offset; offset < dotCount+uint64(len(handle.entries)); offset++ {
-		name := fuse.DirEntry{Mode: syscall.S_IFDIR, Ino: directory.ComputeInodeNumber(), Off: offset + 1}
-		var entry *namespace.Entry
-		if offset < dotCount {
-			name.Name = dotNames[offset]
-		} else {
-			entry = &handle.entries[offset-dotCount]
-			name.Name = entry.GetName()
-			name.Mode = convertMode(entry.Mode)
-			name.Ino = entry.ComputeInodeNumber()
-		}
-		hasSpace := add(name, entry)
-		if !hasSpace {
-			break
-		}
-	}
+	handle.addEntries(directory, int(min(in.Offset, math.MaxInt32)), add)
 	return fuse.OK
+}
+
+func convertEntry(entry *namespace.Entry) fuse.DirEntry {
+	return fuse.DirEntry{Name: entry.GetName(), Mode: convertMode(entry.Mode), Ino: entry.ComputeInodeNumber()}
+}
+
+func (h *directoryHandle) addEntries(
+	directory *namespace.Entry, startOffset int, add func(fuse.DirEntry, *namespace.Entry) bool,
+) {
+	addAt := func(offset int, name fuse.DirEntry, entry *namespace.Entry) bool {
+		name.Off = uint64(offset + 1)
+		return add(name, entry)
+	}
+	for offset := startOffset; offset < len(dotNames); offset++ {
+		name := fuse.DirEntry{Name: dotNames[offset], Mode: syscall.S_IFDIR, Ino: directory.ComputeInodeNumber()}
+		if !addAt(offset, name, nil) {
+			return
+		}
+	}
+	firstOffset := len(dotNames)
+	for index, entry := range h.runEntries.IterateFrom(startOffset - firstOffset) {
+		if !addAt(firstOffset+index, convertEntry(&entry), &entry) {
+			return
+		}
+	}
+	firstOffset += h.runEntries.CountIndexes()
+	for index, name := range h.otherEntries.iterateFrom(startOffset - firstOffset) {
+		if !addAt(firstOffset+index, name, nil) {
+			return
+		}
+	}
 }

@@ -15,6 +15,8 @@ const (
 	maxExtentCount = 64
 	// maxRequiredBytes is the part of one ReadAt that is fetched in parallel without a reservation.
 	maxRequiredBytes = 8 * BaseTransferBytes
+	// throttledBytes are read in small steps after a lack of memory has discarded a read-ahead, which bounds the waste.
+	throttledBytes = 8 * largeIdleBytes
 )
 
 // extentReader serves one sequence of reads of a version, and reads ahead of it. A Reader has one for Read and WriteTo,
@@ -35,6 +37,8 @@ type extentReader struct {
 	isLargeReader bool
 	// hasPlanFailed suspends the read-ahead until a caller's own plan succeeds, since each try takes a timeout.
 	hasPlanFailed bool
+	// e makes no large reads while plannedOffset is below throttleEndOffset.
+	throttleEndOffset int64
 }
 
 // extent is the fetch of the bytes [offset, end) of the object.
@@ -162,6 +166,9 @@ func (e *extentReader) planRead(offset, position, requiredEnd int64) (plannedRea
 func (e *extentReader) tryAcquireLargeReads() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.plannedOffset < e.throttleEndOffset {
+		return false
+	}
 	if !e.isLargeReader && (e.reader.ctx.Err() == nil) {
 		e.isLargeReader = e.reader.client.memory.largeReaders.TryAcquire(1)
 	}
@@ -316,6 +323,41 @@ func (x *extent) freeIfUnused() {
 		// The user is the fetch itself, or else that has ended.
 		x.cancel()
 	}
+}
+
+// chargeExtents charges each unreserved extent to allowance or else to the budget, and discards those that neither
+// covers. The extents that end after nextOffset have precedence. No call may be in progress.
+func (e *extentReader) chargeExtents(nextOffset int64, allowance *idleAllowance) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	tryCharge := func(x *extent) bool {
+		byteCount := int(x.end - x.offset)
+		if (x.reservedBytes > 0) || allowance.tryCharge(byteCount) {
+			return true
+		}
+		isReserved := e.reader.client.memory.tryReserve(byteCount, false)
+		if isReserved {
+			x.reservedBytes = byteCount
+		}
+		return isReserved
+	}
+	isRefused := false
+	e.removeExtents(func(x *extent) bool {
+		if (x.end > nextOffset) && !isRefused && !tryCharge(x) {
+			isRefused = true
+			e.plannedOffset = max(x.offset, nextOffset)
+			e.throttleEndOffset = nextOffset + throttledBytes
+		}
+		return (x.end > nextOffset) && isRefused
+	})
+	e.removeExtents(func(x *extent) bool { return (x.end <= nextOffset) && !tryCharge(x) })
+}
+
+// inspectExtents reports whether e holds an extent, and whether one of them has yet to arrive.
+func (e *extentReader) inspectExtents() (hasExtent, isFetching bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.extents) > 0, slices.ContainsFunc(e.extents, func(x *extent) bool { return !x.isDone() })
 }
 
 // discardExtents cancels the read-ahead. The calls in progress keep the extents that they have acquired.

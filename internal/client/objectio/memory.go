@@ -16,18 +16,27 @@ const (
 	smallReadBytes  = 128 << 10
 )
 
+// Between calls of ReadAt, at most maxIdleReaders Readers hold largeIdleBytes without a reservation.
+// The others hold smallReadBytes.
+const (
+	maxIdleReaders = 64
+	largeIdleBytes = 2 * BaseTransferBytes
+)
+
 // memoryBudget limits the buffers that transfers hold for speed. Nothing waits
 // for it: a transfer that is refused continues with less pipelining.
 type memoryBudget struct {
 	limitBytes     int64
 	availableBytes atomic.Int64
 	largeReaders   *semaphore.Weighted
+	idleReaders    *semaphore.Weighted
 }
 
 func (b *memoryBudget) setLimit(limitBytes int64) {
 	b.limitBytes = limitBytes
 	b.availableBytes.Store(limitBytes)
 	b.largeReaders = semaphore.NewWeighted(maxLargeReaders)
+	b.idleReaders = semaphore.NewWeighted(maxIdleReaders)
 }
 
 // tryReserve grants at most half of what is available, so that the first

@@ -3,18 +3,60 @@ package objectio
 import (
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
-// maxSequenceCount bounds the idle sequences of one Reader.
-const maxSequenceCount = 32
+const (
+	// maxSequenceCount bounds the idle sequences of one Reader.
+	maxSequenceCount = 32
+	// sequenceIdleTimeout returns the memory of an abandoned sequence to the other transfers.
+	sequenceIdleTimeout = 15 * time.Second
+)
 
 // sequenceTable assigns the calls of ReadAt to sequences.
+//
+// Invariant: each extent of a sequence without a user has a reservation, or is charged to allowance.
 type sequenceTable struct {
 	mutex sync.Mutex
 	// sequences is ordered from the least to the most recently used.
 	sequences []*sequence
 	// newest is nil, or the sequence that was added last.
-	newest *sequence
+	newest    *sequence
+	allowance idleAllowance
+	// idleTimer is nil unless it is pending.
+	idleTimer *time.Timer
+}
+
+// idleAllowance counts what the idle sequences of one Reader hold without a reservation.
+type idleAllowance struct {
+	// slots is memoryBudget.idleReaders.
+	slots     *semaphore.Weighted
+	hasSlot   bool
+	usedBytes int
+}
+
+func (a *idleAllowance) tryCharge(byteCount int) bool {
+	totalBytes := a.usedBytes + byteCount
+	if totalBytes > largeIdleBytes {
+		return false
+	}
+	if (totalBytes > smallReadBytes) && !a.hasSlot {
+		a.hasSlot = a.slots.TryAcquire(1)
+		if !a.hasSlot {
+			return false
+		}
+	}
+	a.usedBytes = totalBytes
+	return true
+}
+
+func (a *idleAllowance) releaseUnusedSlot() {
+	if a.hasSlot && (a.usedBytes <= smallReadBytes) {
+		a.hasSlot = false
+		a.slots.Release(1)
+	}
 }
 
 // sequence is a series of nearly consecutive reads.
@@ -24,6 +66,8 @@ type sequence struct {
 	// nextOffset is the highest end of a read, and byteCount is the sum of their sizes.
 	nextOffset, byteCount int64
 	userCount             int
+	// activeAt is when a call has ended, or a fetch was found in flight.
+	activeAt time.Time
 }
 
 // continuesWith tolerates a distance that is small beside the bytes read, so random reads start no read-ahead.
@@ -51,14 +95,16 @@ func (r *Reader) readSequence(destination []byte, offset int64) error {
 }
 
 // StartReadAhead makes reader fetch its first byteCount bytes, for calls of ReadAt that will read the whole object.
-// The caller bounds the memory that this takes.
+// It fetches less if the memory budget is short.
 func StartReadAhead(reader *Reader, byteCount int64) {
 	if reader.isInline {
 		return
 	}
-	s := reader.sequences.acquireSequence(reader, newReadAheadWindow(0, reader.info.Size, true), 0)
+	window := newReadAheadWindow(0, reader.info.Size, true)
+	window.predictedBytes = byteCount
+	s := reader.sequences.acquireSequence(reader, window, 0)
 	defer reader.sequences.releaseSequence(s)
-	s.readAhead(0, byteCount)
+	s.readAhead(0, 0)
 }
 
 // acquireSequence returns the sequence of a read from window.start to end. It uses window if it must add one.
@@ -80,6 +126,7 @@ func (t *sequenceTable) acquireSequence(reader *Reader, window readAheadWindow, 
 		}
 		found = &sequence{extentReader: extentReader{reader: reader, window: window}}
 		t.newest = found
+		t.allowance.slots = reader.client.memory.idleReaders
 	}
 	t.sequences = append(t.sequences, found)
 	found.nextOffset = max(found.nextOffset, end)
@@ -93,17 +140,62 @@ func (t *sequenceTable) releaseSequence(released *sequence) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	released.userCount--
+	released.activeAt = time.Now()
 	index := slices.IndexFunc(t.sequences, func(s *sequence) bool { return s.userCount == 0 })
 	if (len(t.sequences) > maxSequenceCount) && (index >= 0) {
 		t.sequences[index].discardExtents()
 		t.sequences = slices.Delete(t.sequences, index, index+1)
 	}
+	t.chargeIdleSequences()
 }
 
+// chargeIdleSequences requires the mutex, and restores the invariant. The allowance goes to the latest sequences.
+func (t *sequenceTable) chargeIdleSequences() {
+	t.allowance.usedBytes = 0
+	for _, s := range slices.Backward(t.sequences) {
+		if s.userCount > 0 {
+			continue
+		}
+		s.chargeExtents(s.nextOffset, &t.allowance)
+		if t.idleTimer != nil {
+			continue
+		}
+		hasExtent, _ := s.inspectExtents()
+		if hasExtent {
+			t.idleTimer = time.AfterFunc(sequenceIdleTimeout, t.removeExpiredSequences)
+		}
+	}
+	t.allowance.releaseUnusedSlot()
+}
+
+// removeExpiredSequences lets a slow caller start again with a small read-ahead.
+func (t *sequenceTable) removeExpiredSequences() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.idleTimer = nil
+	t.sequences = slices.DeleteFunc(t.sequences, func(s *sequence) bool {
+		_, isFetching := s.inspectExtents()
+		if isFetching {
+			s.activeAt = time.Now()
+		}
+		if (s.userCount > 0) || (time.Since(s.activeAt) < sequenceIdleTimeout) {
+			return false
+		}
+		s.discardExtents()
+		return true
+	})
+	t.chargeIdleSequences()
+}
+
+// discardAll requires that the Reader's context has ended.
 func (t *sequenceTable) discardAll() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, s := range t.sequences {
 		s.discardExtents()
 	}
+	if t.idleTimer != nil {
+		t.idleTimer.Stop()
+	}
+	t.chargeIdleSequences()
 }

@@ -13,6 +13,9 @@ import (
 // idleFileTimeout is how long a File stays open without a user, for an open that follows a lookup or another open.
 const idleFileTimeout = 2 * time.Second
 
+// A File that stays open for contentTimeout exchanges its content for a Reader, whose lease keeps the version.
+const contentTimeout = time.Second
+
 // errNotFetched ends a File that a walk could not fetch. Its users open the file by themselves.
 var errNotFetched = errors.New("the read-ahead has not fetched the file")
 
@@ -21,23 +24,28 @@ type File struct {
 	names *Namespace
 	entry Entry
 	// done is closed once either err is set, or info and one of reader and content.
-	done    chan struct{}
-	info    objectio.ObjectInfo
+	done chan struct{}
+	info objectio.ObjectInfo
+	// content becomes nil only after reader is set, under fileTable.mutex.
 	reader  *objectio.Reader
-	content []byte
+	content atomic.Pointer[[]byte]
 	err     error
 	// readBytes is the sum of the sizes of all reads.
 	readBytes atomic.Int64
 
-	// userCount and idleTimer are guarded by fileTable.mutex.
+	// The following fields are guarded by fileTable.mutex.
 	userCount int
-	idleTimer *time.Timer
+	// reservedBytes is the part of fileTable.contentBytes that covers content, from the start of its fetch.
+	reservedBytes           int64
+	idleTimer, contentTimer *time.Timer
 }
 
 // fileTable holds the Files that another user may join.
 type fileTable struct {
 	mutex sync.Mutex
 	files map[ID]*File
+	// contentBytes is the sum of File.reservedBytes, also of those that files omits. It is at most maxTotalWalkBytes.
+	contentBytes int64
 }
 
 // Open returns the content of a regular file, which must be closed once. It fails with ErrStale
@@ -50,6 +58,9 @@ func (n *Namespace) Open(entry Entry) (*File, error) {
 		}
 		<-file.done
 		if file.err == nil {
+			n.files.mutex.Lock()
+			file.startContentTimer()
+			n.files.mutex.Unlock()
 			return file, nil
 		}
 		if !errors.Is(file.err, errNotFetched) {
@@ -67,7 +78,47 @@ func (n *Namespace) OpenIfReady(id ID) *File {
 		return nil
 	}
 	file.userCount++
+	file.startContentTimer()
 	return file
+}
+
+// startContentTimer requires fileTable.mutex.
+func (f *File) startContentTimer() {
+	if (f.contentTimer == nil) && (f.content.Load() != nil) {
+		f.contentTimer = time.AfterFunc(contentTimeout, f.replaceContentWithReader)
+	}
+}
+
+// replaceContentWithReader keeps the content, and its reservation, unless the same version can still be opened.
+func (f *File) replaceContentWithReader() {
+	reader, err := f.names.openReader(f.entry)
+	table := &f.names.files
+	table.mutex.Lock()
+	isUsed := f.userCount > 0
+	isReplaced := isUsed && (err == nil) && (reader.Info().Version == f.info.Version)
+	switch {
+	case isReplaced:
+		f.reader = reader
+		f.releaseContent()
+	case isUsed && (err != nil) && !errors.Is(err, ErrStale) && !errors.Is(err, objectio.ErrVersionChanged):
+		if f.names.ctx.Err() == nil {
+			f.contentTimer.Reset(walkIdleTimeout)
+		}
+	}
+	table.mutex.Unlock()
+	if (err == nil) && !isReplaced {
+		_ = reader.Close()
+	}
+}
+
+// releaseContent requires fileTable.mutex.
+func (f *File) releaseContent() {
+	f.content.Store(nil)
+	f.names.files.contentBytes -= f.reservedBytes
+	f.reservedBytes = 0
+	if f.contentTimer != nil {
+		f.contentTimer.Stop()
+	}
 }
 
 func (n *Namespace) openReader(entry Entry) (*objectio.Reader, error) {
@@ -92,16 +143,25 @@ func (n *Namespace) openReader(entry Entry) (*objectio.Reader, error) {
 
 // acquireFile adds a user. If isNew is set, the caller must call finishOpen.
 func (n *Namespace) acquireFile(entry Entry) (file *File, isNew bool) {
+	return n.acquireFileWithContent(entry, 0)
+}
+
+// acquireFileWithContent reserves contentBytes for a new File. It returns nil if those are not available.
+func (n *Namespace) acquireFileWithContent(entry Entry, contentBytes int64) (file *File, isNew bool) {
 	table := &n.files
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	file = table.files[entry.ID]
 	isNew = file == nil
 	if isNew {
+		if table.contentBytes+contentBytes > maxTotalWalkBytes {
+			return nil, false
+		}
+		table.contentBytes += contentBytes
 		if table.files == nil {
 			table.files = map[ID]*File{}
 		}
-		file = &File{names: n, entry: entry, done: make(chan struct{})}
+		file = &File{names: n, entry: entry, done: make(chan struct{}), reservedBytes: contentBytes}
 		table.files[entry.ID] = file
 	}
 	file.userCount++
@@ -110,8 +170,12 @@ func (n *Namespace) acquireFile(entry Entry) (file *File, isNew bool) {
 
 // finishOpen removes a failed File from the table first, so that a later Open tries again.
 func (f *File) finishOpen(reader *objectio.Reader, err error) {
+	table := &f.names.files
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	f.releaseContent()
 	if err != nil {
-		f.preventFurtherUsers()
+		table.removeFile(f)
 	} else {
 		f.info = reader.Info()
 	}
@@ -137,8 +201,9 @@ func (f *File) GetInfo() objectio.ObjectInfo { return f.info }
 // ReadAt fills destination with verified bytes, or fails. The range must be within the file.
 func (f *File) ReadAt(destination []byte, offset int64) error {
 	f.recordRead(int64(len(destination)))
-	if f.content != nil {
-		copy(destination, f.content[offset:][:len(destination)])
+	content := f.content.Load()
+	if content != nil {
+		copy(destination, (*content)[offset:][:len(destination)])
 		return nil
 	}
 	readCount, err := f.reader.ReadAt(destination, offset)
@@ -153,10 +218,12 @@ func (f *File) ReadAt(destination []byte, offset int64) error {
 // ReadFetchedContent returns all verified bytes if a walk has fetched them, and otherwise nil.
 // The caller must not modify them.
 func (f *File) ReadFetchedContent() []byte {
-	if len(f.content) > 0 {
-		f.recordRead(int64(len(f.content)))
+	content := f.content.Load()
+	if (content == nil) || (len(*content) == 0) {
+		return nil
 	}
-	return f.content
+	f.recordRead(int64(len(*content)))
+	return *content
 }
 
 // recordRead accepts 0 for a close.
@@ -183,6 +250,7 @@ func (f *File) endUse() {
 	case isClosed(f.done) && (f.reader == nil):
 		// Idle contents would add up to gigabytes.
 		table.removeFile(f)
+		f.releaseContent()
 	case f.idleTimer == nil:
 		f.idleTimer = time.AfterFunc(idleFileTimeout, f.closeIfIdle)
 	default:
@@ -197,6 +265,7 @@ func (f *File) closeIfIdle() {
 	isIdle := f.userCount == 0
 	if isIdle {
 		table.removeFile(f)
+		f.releaseContent()
 	}
 	table.mutex.Unlock()
 	if isIdle && (f.reader != nil) {

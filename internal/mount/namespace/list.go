@@ -3,6 +3,7 @@ package namespace
 import (
 	"errors"
 	"io/fs"
+	"iter"
 	"slices"
 	"strings"
 
@@ -15,48 +16,91 @@ import (
 // maxConcurrentProbes bounds the subdirectories of one listing whose visibility is being checked.
 const maxConcurrentProbes = 32
 
-// List returns the entries of a directory, as LookUp resolves them, except for the manifests of runs.
-func (n *Namespace) List(directory Entry) ([]Entry, error) {
-	entries, err := n.listEntries(directory, requirePresentState())
-	if errors.Is(err, ErrStale) {
-		// A run was replaced between the lookup of its manifest and the read.
-		entries, err = n.listEntries(directory, requirePresentState())
-	}
-	if (err == nil) && slices.ContainsFunc(entries, func(entry Entry) bool { return !entry.IsPermanent }) {
-		err = n.pinOwnRun(directory)
-	}
-	for index := 0; (err == nil) && (index < len(entries)); index++ {
-		err = n.assignView(directory, &entries[index])
-	}
-	return entries, err
+// Listing holds the entries of a directory, as LookUp resolves them, except for the manifests of runs.
+// Its directories have no view, so they cannot be passed to LookUp or List.
+type Listing struct {
+	RunEntries   RunListing
+	OtherEntries []Entry
 }
 
-func (n *Namespace) listEntries(directory Entry, required freshness) ([]Entry, error) {
+// RunListing is the part of a Listing that manifests hold. It refers to their trees, and copies nothing.
+type RunListing struct {
+	layers []layer
+	// hasOwnLayer means that the first layer is that of the directory's own run.
+	hasOwnLayer bool
+}
+
+// CountIndexes returns an upper bound of the indexes of IterateFrom.
+func (r RunListing) CountIndexes() (indexCount int) {
+	for _, l := range r.layers {
+		indexCount += len(l.directory.children)
+	}
+	return indexCount
+}
+
+// IterateFrom yields the entries from startIndex on. The index of a name that an earlier layer owns is skipped.
+func (r RunListing) IterateFrom(startIndex int) iter.Seq2[int, Entry] {
+	return func(yield func(int, Entry) bool) {
+		firstIndex := 0
+		for layerIndex, l := range r.layers {
+			children := l.directory.children
+			for index := max(startIndex-firstIndex, 0); index < len(children); index++ {
+				if isOwnedName(r.layers[:layerIndex], strings.TrimSuffix(children[index].name, "/")) {
+					continue
+				}
+				entry := l.newEntry(children[index])
+				entry.IsPermanent = (layerIndex == 0) && r.hasOwnLayer
+				if !yield(firstIndex+index, entry) {
+					return
+				}
+			}
+			firstIndex += len(children)
+		}
+	}
+}
+
+// isPermanent reports whether the own run of the directory lists every entry.
+func (l Listing) isPermanent() bool {
+	ownCount := 0
+	if l.RunEntries.hasOwnLayer {
+		ownCount = len(l.RunEntries.layers[0].directory.children)
+	}
+	for range l.RunEntries.IterateFrom(ownCount) {
+		return false
+	}
+	return len(l.OtherEntries) == 0
+}
+
+// List returns the present entries of a directory.
+func (n *Namespace) List(directory Entry) (Listing, error) {
+	listing, err := n.listEntries(directory, requirePresentState())
+	if errors.Is(err, ErrStale) {
+		// A run was replaced between the lookup of its manifest and the read.
+		listing, err = n.listEntries(directory, requirePresentState())
+	}
+	if (err == nil) && !listing.isPermanent() {
+		err = n.pinOwnRun(directory)
+	}
+	return listing, err
+}
+
+func (n *Namespace) listEntries(directory Entry, required freshness) (Listing, error) {
 	layers, err := n.loadExclusiveLayer(directory, directory.ID.Path, 0)
 	isExclusive := len(layers) > 0
 	if (err == nil) && !isExclusive {
 		layers, err = n.loadLayers(directory, required)
 	}
 	if err != nil {
-		return nil, err
+		return Listing{}, err
 	}
-	var entries []Entry
-	for index, l := range layers {
-		entries = slices.Grow(entries, len(l.directory.children))
-		for _, child := range l.directory.children {
-			if !isOwnedName(layers[:index], strings.TrimSuffix(child.name, "/")) {
-				entry := l.newEntry(child)
-				entry.IsPermanent = (index == 0) && (directory.run != nil)
-				entries = append(entries, entry)
-			}
-		}
-	}
+	listing := Listing{RunEntries: RunListing{layers: layers, hasOwnLayer: directory.run != nil}}
 	if isExclusive || !isValidKey(directory.ID.Path) {
-		return entries, nil
+		return listing, nil
 	}
 	others, hasOmissions, err := n.listOtherEntries(directory.ID.Path, layers, required)
+	listing.OtherEntries = others
 	if (err != nil) || !hasOmissions {
-		return append(entries, others...), err
+		return listing, err
 	}
 	// The objects of a PublishInPlace are no longer plain once its manifest is committed.
 	currentRuns, err := n.findEnclosingRuns(directory.ID.Path, getMinNestedLength(directory), requirePresentState())
@@ -64,7 +108,7 @@ func (n *Namespace) listEntries(directory Entry, required freshness) ([]Entry, e
 	if (err == nil) && slices.ContainsFunc(currentRuns, isNew) {
 		return n.listEntries(directory, requirePresentState())
 	}
-	return append(entries, others...), err
+	return listing, err
 }
 
 func hasLayer(layers []layer, run *runs.StoredRun) bool {

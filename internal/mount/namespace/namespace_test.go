@@ -119,6 +119,19 @@ func (f *fixture) readFile(entry Entry) (string, error) {
 	return string(content), err
 }
 
+// List returns the entries of Namespace.List, with the views that LookUp gives them.
+func (f *fixture) List(directory Entry) (entries []Entry, _ error) {
+	listing, err := f.Namespace.List(directory)
+	for _, entry := range listing.RunEntries.IterateFrom(0) {
+		entries = append(entries, entry)
+	}
+	entries = append(entries, listing.OtherEntries...)
+	for index := 0; (err == nil) && (index < len(entries)); index++ {
+		err = f.assignView(directory, &entries[index])
+	}
+	return entries, err
+}
+
 // readTree also requires that each listed entry equals the result of its lookup.
 func (f *fixture) readTree(directory Entry) contents {
 	entries, err := f.List(directory)

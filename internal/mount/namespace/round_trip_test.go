@@ -121,7 +121,7 @@ func TestSequentialReaderWaitsForFewRoundTrips(t *testing.T) {
 		require.LessOrEqual(t, countWaits(func(entry Entry) {
 			file, err := f.Open(entry)
 			require.NoError(t, err)
-			require.Nil(t, file.content)
+			require.Nil(t, file.content.Load())
 			file.Close()
 		}), 100)
 

@@ -19,7 +19,7 @@ const (
 	// Between these limits, a walk holds what it reads in walkIdleTimeout, so its fetches suit a slow link too.
 	minWalkBytes = 2 << 20
 	maxWalkBytes = 64 << 20
-	// maxTotalWalkBytes is divided equally among the walks that fetch.
+	// maxTotalWalkBytes is divided equally among the walks that fetch. It also bounds the contents of all Files.
 	maxTotalWalkBytes = 256 << 20
 	// A file counts as minFileAheadBytes at least, which bounds the keys of a lookup. maxFileAheadBytes is the start of
 	// a large file. The Reader's own read-ahead continues from there.
@@ -195,7 +195,14 @@ func (n *Namespace) extendWalk(w *walk, t *tree, shareBytes int64) (added []*Fil
 		if w.ahead.byteCount+w.skipped.byteCount+computeAheadBytes(entry.Size) > shareBytes {
 			break
 		}
-		next, isNew := n.acquireFile(entry)
+		var contentBytes int64
+		if w.fetchesContent(entry) {
+			contentBytes = entry.Size
+		}
+		next, isNew := n.acquireFileWithContent(entry, contentBytes)
+		if next == nil {
+			break
+		}
 		w.ahead.appendFile(next)
 		w.creditFileCount--
 		w.creditBytes -= getAheadBytes(next)

@@ -22,17 +22,22 @@ type walkLookup struct {
 	startTime            time.Time
 }
 
+// fetchesContent reports whether the File of entry gets content in place of a Reader.
+func (w *walk) fetchesContent(entry Entry) bool {
+	return !w.isCached && (entry.Size < objectio.MaxMemberBytes)
+}
+
 // fetchAhead requires walkTable.mutex. It starts to read the small ones of files whole, and to open the others.
 func (n *Namespace) fetchAhead(w *walk, t *tree, files []*File) {
 	var smallFiles []*File
 	for _, file := range files {
 		switch {
+		case w.fetchesContent(file.entry):
+			smallFiles = append(smallFiles, file)
 		case w.isCached:
 			go func() { file.finishOpen(n.openReader(file.entry)) }()
-		case file.entry.Size >= objectio.MaxMemberBytes:
-			go n.openLargeFile(file)
 		default:
-			smallFiles = append(smallFiles, file)
+			go n.openLargeFile(file)
 		}
 	}
 	if len(smallFiles) == 0 {
@@ -91,6 +96,7 @@ func (f *File) finishFetch(info objectio.ObjectInfo, content []byte) {
 		f.finishOpen(nil, errNotFetched)
 		return
 	}
-	f.info, f.content = info, content
+	f.info = info
+	f.content.Store(&content)
 	close(f.done)
 }
