@@ -15,6 +15,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+const objectLayoutFlag = "object-layout"
+
 // clusterSettings adds the settings that no inventory has.
 type clusterSettings struct {
 	config.Settings
@@ -81,8 +83,15 @@ func readOrUpdateSettings(
 	isUpdate := false
 	flags.VisitAll(func(flag *pflag.Flag) { isUpdate = isUpdate || flag.Changed })
 	if isUpdate {
-		_, err := admin.UpdateSettingsWithForce(ctx, router, isForced, applyFlags)
-		return err
+		settings, err := admin.UpdateSettingsWithForce(ctx, router, isForced, applyFlags)
+		if err != nil {
+			return err
+		}
+		// A node with an earlier layout accepts plaintext. The other settings must be changeable during an outage.
+		if flags.Changed(objectLayoutFlag) && (settings.ObjectLayout >= protocol.ObjectLayout2) {
+			return admin.WaitForObjectLayout(ctx, router)
+		}
+		return admin.WaitForSettings(ctx, router)
 	}
 	view, err := router.Refresh(ctx)
 	if err != nil {
@@ -113,7 +122,7 @@ func addSettingsFlags(flags *pflag.FlagSet, settings *config.Settings) {
 	flags.Var(&settings.RepairRate, "repair-rate", "bytes per second that each storage server may rebuild")
 	flags.Var(&settings.ScrubRate, "scrub-rate", "bytes per second that each disk may scrub")
 	flags.Uint32Var(
-		&settings.ObjectLayout, "object-layout", settings.ObjectLayout,
+		&settings.ObjectLayout, objectLayoutFlag, settings.ObjectLayout,
 		"for good: 2 encrypts new objects (clients need v0.5.0); 3 also groups numbered files in new buckets (v0.6.0)",
 	)
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 func TestSettingsChangesTheCodingAndStatusShowsTheProgress(t *testing.T) {
@@ -15,7 +17,6 @@ func TestSettingsChangesTheCodingAndStatusShowsTheProgress(t *testing.T) {
 		require.Contains(t, f.runCommand(exitFailure, "settings", "--replica-count", "1").stderr, "--force")
 
 		f.runCommand(exitSuccess, "settings", "--inline-limit", "0")
-		time.Sleep(time.Second) // The put may get its map from a follower, which applies the change later.
 		f.runCommand(exitSuccess, "put", "-", "runs/key")
 		output := f.runCommand(exitSuccess, "settings", "--coding", "3+3", "--replica-count", "1", "--force").stdout
 		require.Subset(t, strings.Split(output, "\n"),
@@ -29,5 +30,17 @@ func TestSettingsChangesTheCodingAndStatusShowsTheProgress(t *testing.T) {
 		time.Sleep(12 * time.Minute)
 		require.Contains(t, f.runCommand(exitSuccess, "status").stdout, "every stripe has at least 3")
 		require.NotContains(t, f.runCommand(exitSuccess, "settings", "--recode=false").stdout, "recode")
+	})
+}
+
+func TestOnlyTheObjectLayoutWaitsForASilentNode(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		node := f.ListNodes(config.RoleStorage)[0]
+		node.Kill()
+		f.runCommand(exitSuccess, "settings", "--inline-limit", "0")
+		output := f.runCommand(exitOutcomeUnknown, "settings", "--object-layout", "3")
+		require.Contains(t, output.stderr, "may still use the earlier one: "+node.Config.Name+";")
+		require.NoError(t, node.Start())
+		f.runCommand(exitSuccess, "settings", "--object-layout", "3")
 	})
 }

@@ -2433,6 +2433,8 @@ type NodeStatus struct {
 	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
 	// As in HeartbeatRequest. 0 without a recent heartbeat.
 	EnforcedEpoch uint64 `protobuf:"varint,90,opt,name=enforced_epoch,json=enforcedEpoch,proto3" json:"enforced_epoch,omitempty"`
+	// Likewise. 0 from a leader of v0.5.0.
+	MapEpoch uint64 `protobuf:"varint,141,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// As in HeartbeatRequest.
 	WitnessFailure       string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
 	IsReadLogFailing     bool   `protobuf:"varint,142,opt,name=is_read_log_failing,json=isReadLogFailing,proto3" json:"is_read_log_failing,omitempty"`
@@ -2546,6 +2548,13 @@ func (x *NodeStatus) GetMetadataSpace() *MetadataSpace {
 func (x *NodeStatus) GetEnforcedEpoch() uint64 {
 	if x != nil {
 		return x.EnforcedEpoch
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
 	}
 	return 0
 }
@@ -3141,7 +3150,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"get_p50_us\x18\a \x01(\x04R\bgetP50Us\x12\x1c\n" +
 	"\n" +
-	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xa7\x05\n" +
+	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xc5\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -3155,7 +3164,8 @@ const file_control_proto_rawDesc = "" +
 	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
 	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
-	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12(\n" +
+	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12\x1c\n" +
+	"\tmap_epoch\x18\x8d\x01 \x01(\x04R\bmapEpoch\x12(\n" +
 	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\x12.\n" +
 	"\x13is_read_log_failing\x18\x8e\x01 \x01(\bR\x10isReadLogFailing\x12 \n" +
 	"\fdisk_hang_ms\x18_ \x01(\x04R\n" +

@@ -740,6 +740,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Version = m.Version
 	r.MetadataSpace = m.MetadataSpace.CloneVT()
 	r.EnforcedEpoch = m.EnforcedEpoch
+	r.MapEpoch = m.MapEpoch
 	r.WitnessFailure = m.WitnessFailure
 	r.IsReadLogFailing = m.IsReadLogFailing
 	r.DiskHangMs = m.DiskHangMs
@@ -2041,6 +2042,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.WitnessFailure != that.WitnessFailure {
+		return false
+	}
+	if this.MapEpoch != that.MapEpoch {
 		return false
 	}
 	if this.IsReadLogFailing != that.IsReadLogFailing {
@@ -4467,6 +4471,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.MapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.WitnessFailure) > 0 {
 		i -= len(m.WitnessFailure)
 		copy(dAtA[i:], m.WitnessFailure)
@@ -5766,6 +5777,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.WitnessFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MapEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
 	}
 	if m.IsReadLogFailing {
 		n += 3
@@ -11826,6 +11840,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapEpoch", wireType)
+			}
+			m.MapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 142:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsReadLogFailing", wireType)

@@ -61,6 +61,9 @@ type Command struct {
 	// From Revision4, for the operations of run_upload.proto. A CreateUpload with it makes the upload a member, in place
 	// of the earlier one of its key. That upload has no idle timer of its own.
 	RunUpload *RunUploadName `protobuf:"bytes,400,opt,name=run_upload,json=runUpload,proto3" json:"run_upload,omitempty"`
+	// From Revision5: the parts of a Commit that have lost a stripe in the leader's map. Unless the write has an outcome,
+	// the commit discards them and fails with INVALID_PART.
+	LostPartNumbers []uint32 `protobuf:"varint,730,rep,packed,name=lost_part_numbers,json=lostPartNumbers,proto3" json:"lost_part_numbers,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -259,6 +262,13 @@ func (x *Command) GetObjectLayout() uint32 {
 func (x *Command) GetRunUpload() *RunUploadName {
 	if x != nil {
 		return x.RunUpload
+	}
+	return nil
+}
+
+func (x *Command) GetLostPartNumbers() []uint32 {
+	if x != nil {
+		return x.LostPartNumbers
 	}
 	return nil
 }
@@ -3090,7 +3100,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\x1a\vzones.proto\"\x93\x18\n" +
+	"span.proto\x1a\vzones.proto\"\xc0\x18\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -3111,7 +3121,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12$\n" +
 	"\robject_layout\x18\xc0\x02 \x01(\rR\fobjectLayout\x126\n" +
 	"\n" +
-	"run_upload\x18\x90\x03 \x01(\v2\x16.cpstore.RunUploadNameR\trunUpload\x12)\n" +
+	"run_upload\x18\x90\x03 \x01(\v2\x16.cpstore.RunUploadNameR\trunUpload\x12+\n" +
+	"\x11lost_part_numbers\x18\xda\x05 \x03(\rR\x0flostPartNumbers\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +

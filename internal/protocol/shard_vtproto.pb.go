@@ -43,6 +43,11 @@ func (m *Command) CloneVT() *Command {
 	r.RequiredOwnerKeyId = m.RequiredOwnerKeyId
 	r.ObjectLayout = m.ObjectLayout
 	r.RunUpload = m.RunUpload.CloneVT()
+	if rhs := m.LostPartNumbers; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LostPartNumbers = tmpContainer
+	}
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -1228,6 +1233,15 @@ func (this *Command) EqualVT(that *Command) bool {
 	}
 	if this.AuditsCreates != that.AuditsCreates {
 		return false
+	}
+	if len(this.LostPartNumbers) != len(that.LostPartNumbers) {
+		return false
+	}
+	for i, vx := range this.LostPartNumbers {
+		vy := that.LostPartNumbers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3263,6 +3277,28 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.LostPartNumbers) > 0 {
+		var pksize2 int
+		for _, num := range m.LostPartNumbers {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LostPartNumbers {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.AuditsCreates {
 		i--
@@ -6448,6 +6484,13 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.AuditsCreates {
 		n += 3
+	}
+	if len(m.LostPartNumbers) > 0 {
+		l = 0
+		for _, e := range m.LostPartNumbers {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9775,6 +9818,82 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AuditsCreates = bool(v != 0)
+		case 730:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LostPartNumbers = append(m.LostPartNumbers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LostPartNumbers) == 0 {
+					m.LostPartNumbers = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LostPartNumbers = append(m.LostPartNumbers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostPartNumbers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

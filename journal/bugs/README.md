@@ -142,6 +142,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`publish` waited 30 s on bindfs, whatever its options](bindfs-gets-default-cache-lifetime.md)
 - [`publish --in-place` succeeded for a file that was replaced just before its commit](in-place-accepts-replaced-file.md)
 - [`publish --until` committed staged files that had been lost](until-commits-lost-members.md)
+- [A multipart upload completed with a part that had been lost](completion-accepts-lost-part.md)
 - [After an outage during its commit, `publish --until` refused its own files](until-conflicts-with-itself.md)
 - [`publish` accepted files that a restore had made unreadable during the call](publish-accepts-files-lost-by-restore.md)
 - [`publish --in-place` committed the files of a killed `publish`](in-place-commits-interrupted-publish.md)

@@ -17,8 +17,19 @@ No log entry changes.
 **Cost.** No request is added. A client of v0.4.0 can no longer write more than `inline_limit`. A stripe that was staged before the change and is committed after it is staged again, or fails if its source is a pipe or an S3 request.
 So does a running upload of v0.5.0, whose refused fragments stay on the disks until `stage_timeout`.
 
-**Limit.** Each server enforces the layout from when it has the new map, normally within a heartbeat.
-
 **Tests.** `TestRunningPutEncryptsAfterTheChangeOfObjectLayout`, `TestShardRefusesNewPlaintextInObjectLayout2`.
 
 **Review.** A model that had not written the change checked the argument against the code. Six running puts from pipes by v0.5.0 failed at the change, and stored no object.
+
+## The command returned before the servers had the layout
+
+A writer and its storage servers could all still lack the new map. For the same reason, a new client could get earlier settings from a follower.
+
+**Fix.** With `--object-layout`, `settings` waits for the confirmation that a revocation uses: each node has saved a map with the change. It needs every node that is not removed, since a partitioned one may
+still serve clients, and otherwise exits with 5 and names it. Other settings must be changeable during an outage and on full disks, so they wait until the metadata servers and gateways that are up have the map.
+
+**Cost.** The command takes a heartbeat, about 1 s. Each node saves its map at once after a change of the settings.
+
+**Limit.** A writer of v0.5.0 or v0.4.0 does not declare its plaintext. With an old map it can still stage a stripe, which no shard commits.
+
+**Tests.** `TestNoPlaintextIsStagedAfterTheWaitForTheObjectLayout`, `TestOnlyTheObjectLayoutWaitsForASilentNode`.

@@ -17,4 +17,4 @@ An outage beyond the coding's tolerance at that moment has the affected files up
 
 **Test.** `TestPublishUntilUploadsLostMembersAgain`, `TestPublishUntilShowsNoFileBeforeItHasReplacedAbortedMembers`.
 
-**Review.** A model that had not written the change read the argument against the code, and found it correct, also for a client of v0.5.0. The completion of a multipart upload has no such check, which is a [known issue](../../docs/known-issues.md).
+**Review.** A model that had not written the change read the argument against the code, and found it correct, also for a client of v0.5.0. The completion of a multipart upload got [such a check](completion-accepts-lost-part.md) later.

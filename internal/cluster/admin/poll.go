@@ -148,6 +148,7 @@ func ConvertHeartbeat(nodeID protocol.NodeID, heartbeat *protocol.HeartbeatReque
 		Version:              heartbeat.GetVersion(),
 		MetadataSpace:        heartbeat.GetMetadataSpace(),
 		EnforcedEpoch:        heartbeat.GetEnforcedEpoch(),
+		MapEpoch:             heartbeat.GetMapEpoch(),
 		WitnessFailure:       heartbeat.GetWitnessFailure(),
 		IsReadLogFailing:     heartbeat.GetIsReadLogFailing(),
 		DiskHangMs:           heartbeat.GetDiskHangMs(),

@@ -3,8 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -27,13 +25,9 @@ func WaitForReadAudit(ctx context.Context, router *routing.Router, bucketName st
 		return bucket.Epoch, nil
 	}
 	isRequired := func(node *protocol.Node) bool { return node.Role != protocol.Role_ROLE_STORAGE }
-	pendingNames, err := pollEnforcement(ctx, router, 0, fetchEpoch, isRequired)
-	switch {
-	case (err == nil) || errors.Is(err, errReadAuditEnded):
+	pendingNames, err := pollEnforcement(ctx, router, 0, fetchEpoch, getEnforcedEpoch, isRequired)
+	if errors.Is(err, errReadAuditEnded) {
 		return err
-	case len(pendingNames) == 0:
-		return fmt.Errorf("%w: the setting is stored; read the status: %w", ErrOutcomeUnknown, err)
 	}
-	return fmt.Errorf("%w: the setting is stored, but these nodes may not record reads yet: %s; "+
-		"reconnect or drain them, and repeat the command", ErrOutcomeUnknown, strings.Join(pendingNames, ", "))
+	return convertEnforcementError(err, pendingNames, "may not record reads yet")
 }

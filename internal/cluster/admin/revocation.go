@@ -50,13 +50,17 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 		epoch = key.Epoch
 	}
 	fetchEpoch := func() (uint64, error) { return fetchRevocationEpoch(ctx, router, id) }
-	return pollEnforcement(ctx, router, epoch, fetchEpoch, func(*protocol.Node) bool { return true })
+	return pollEnforcement(ctx, router, epoch, fetchEpoch, getEnforcedEpoch, isAnyNode)
 }
 
-// pollEnforcement waits until each required node enforces the map of epoch, or the higher one that fetchEpoch returns.
+func getEnforcedEpoch(node *protocol.NodeStatus) uint64 { return node.EnforcedEpoch }
+
+func isAnyNode(*protocol.Node) bool { return true }
+
+// pollEnforcement waits until getNodeEpoch of each required node has reached epoch, or the higher one of fetchEpoch.
 func pollEnforcement(
-	ctx context.Context, router *routing.Router, epoch uint64,
-	fetchEpoch func() (uint64, error), isRequired func(*protocol.Node) bool,
+	ctx context.Context, router *routing.Router, epoch uint64, fetchEpoch func() (uint64, error),
+	getNodeEpoch func(*protocol.NodeStatus) uint64, isRequired func(*protocol.Node) bool,
 ) (pendingNames []string, _ error) {
 	hasConfirmed := map[protocol.NodeID]bool{}
 	for {
@@ -75,7 +79,7 @@ func pollEnforcement(
 			clear(hasConfirmed)
 		}
 		for _, node := range status.Nodes {
-			if node.EnforcedEpoch >= epoch {
+			if getNodeEpoch(node) >= epoch {
 				hasConfirmed[node.NodeId] = true
 			}
 		}

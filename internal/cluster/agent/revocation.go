@@ -36,8 +36,9 @@ func (a *Agent) isKeyRevoked(keyID string) bool {
 }
 
 // saveRevocations saves the map at once if the saved one has a key that view revokes, which a restart would accept.
+// It does the same for new settings, which may refuse plaintext.
 func (a *Agent) saveRevocations(view *clustermap.View) {
-	for view.MayHaveRevocationAfter(a.durableEpoch.Load()) {
+	for view.MayHaveRevocationAfter(a.durableEpoch.Load()) || (view.Settings().GetEpoch() > a.durableEpoch.Load()) {
 		err := a.saveMap()
 		a.logSaveError(err)
 		if (err == nil) || !a.sleepWithJitter(mapSaveInterval) {

@@ -13,6 +13,13 @@ func (v *View) FindUnreadableDisks() map[protocol.DiskID]bool {
 	return disks
 }
 
+// IsDiskGone reports whether the fragments of a disk of the map are given up, unlike those of one that is only down.
+func (v *View) IsDiskGone(diskID protocol.DiskID) bool {
+	disk := v.Disk(diskID)
+	state := v.GetDiskState(disk)
+	return disk.IsReplaced || (state == protocol.State_STATE_LOST) || (state == protocol.State_STATE_REMOVED)
+}
+
 // MayHaveLostDiskSince reports whether a disk is unreadable that may have been readable at some time since earlier.
 func (v *View) MayHaveLostDiskSince(earlier *View) bool {
 	if v.Epoch() == earlier.Epoch() {

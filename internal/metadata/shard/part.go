@@ -178,6 +178,10 @@ func (t *transaction) checkCompletion(commit *protocol.Commit) (*completion, *pr
 	if err != nil {
 		return nil, err
 	}
+	err = t.discardLostParts(upload, commit)
+	if err != nil {
+		return nil, err
+	}
 	result := &completion{upload: upload}
 	size := uint64(0)
 	for _, named := range commit.Parts {

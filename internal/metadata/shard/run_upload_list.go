@@ -26,7 +26,7 @@ func (s *Shard) ListMembers(
 			return &protocol.ListMembersResponse{}, nil
 		}
 		response := &protocol.ListMembersResponse{RunUploadId: runUpload.Id}
-		check := &readabilityCheck{reader: r, unreadableDisks: unreadableDisks, isLostByPackID: map[string]bool{}}
+		check := r.newReadabilityCheck(unreadableDisks)
 		rows := r.makeMemberKey(runUpload.Id, "")
 		start := r.makeMemberKey(runUpload.Id, request.AfterKey).addByte(0)
 		for key, value := range r.scanRange(start, rows.computeEnd()) {
@@ -46,56 +46,6 @@ func (s *Shard) ListMembers(
 		}
 		return response, nil
 	})
-}
-
-// readabilityCheck finds the members with a stripe that has too few fragments outside unreadableDisks.
-type readabilityCheck struct {
-	*reader
-	unreadableDisks map[protocol.DiskID]bool
-	isLostByPackID  map[string]bool
-}
-
-func (c *readabilityCheck) isMemberLost(bucketID protocol.BucketID, key string, member *row.Member) bool {
-	if len(c.unreadableDisks) == 0 {
-		return false
-	}
-	if len(member.UploadId) == 0 {
-		if member.Span == nil {
-			return false
-		}
-		isLost, isCached := c.isLostByPackID[string(member.Span.PackId)]
-		if !isCached {
-			isLost = c.isPackLost(member.Span.PackId)
-			c.isLostByPackID[string(member.Span.PackId)] = isLost
-		}
-		return isLost
-	}
-	upload := c.getUpload(bucketID, key, member.UploadId)
-	if upload == nil {
-		return false
-	}
-	for spanKey, value := range c.scanPrefix(c.makeContentKey(upload.ContentId, sectionStripes)) {
-		span := c.decodeContentSpan(spanKey, value)
-		if (span == nil) || c.isPackLost(span.PackId) {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *readabilityCheck) isPackLost(packID []byte) bool {
-	located := c.findPack(packID)
-	if located == nil {
-		return true
-	}
-	stripe := located.attempt.Stripe
-	readableCount := uint32(0)
-	for _, diskID := range stripe.DiskIds {
-		if !c.unreadableDisks[diskID] {
-			readableCount++
-		}
-	}
-	return readableCount < stripe.DataFragmentCount
 }
 
 // ListRunUploads returns a page of this shard's run uploads whose prefixes are in scope.

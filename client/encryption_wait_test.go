@@ -1,5 +1,3 @@
-//go:build known
-
 package client_test
 
 import (
@@ -11,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
-func TestKnownIssuePlaintextIsStagedAfterTheChangeOfObjectLayout(t *testing.T) {
+func TestNoPlaintextIsStagedAfterTheWaitForTheObjectLayout(t *testing.T) {
 	const marker = "after the change;"
 	const delay = 300 * time.Millisecond
 	runInConfiguredCluster(t, useObjectLayout1, func(t *testing.T, f *fixture) {
@@ -23,13 +21,15 @@ func TestKnownIssuePlaintextIsStagedAfterTheChangeOfObjectLayout(t *testing.T) {
 		_, err := writer.Put(f.ctx, bucket, "earlier", bytes.NewReader(make([]byte, 300_000)), client.PutOptions{})
 		require.NoError(t, err)
 		for _, metadataNode := range f.ListNodes(config.RoleMetadata) {
-			f.Network.SetDelay(metadataNode.Config.Name, "writer", delay)
+			// The writer keeps its map throughout.
+			f.Network.SetDelay(metadataNode.Config.Name, "writer", 10*delay)
 			// The others are a quorum of the witnesses.
 			for _, storageNode := range f.listStorageNodes()[:2] {
 				f.Network.SetDelay(metadataNode.Config.Name, storageNode.Config.Name, delay)
 			}
 		}
 		f.raiseObjectLayout()
+		require.NoError(t, admin.WaitForObjectLayout(f.ctx, f.NewRouter("operator")))
 		// Of this many stripes, one has a data fragment on a delayed server.
 		var stages sync.WaitGroup
 		for range 16 {
@@ -37,6 +37,6 @@ func TestKnownIssuePlaintextIsStagedAfterTheChangeOfObjectLayout(t *testing.T) {
 			stages.Go(func() { _, _ = writer.Stage(f.ctx, bucket, "key", source, client.PutOptions{}) })
 		}
 		stages.Wait()
-		testutil.RequireKnownIssue(t, f.isOnStorageDisk(marker), "a disk holds plaintext from after the change")
+		require.False(t, f.isOnStorageDisk(marker), "a disk holds plaintext from after the change")
 	})
 }

@@ -1,0 +1,109 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+// manyPartUpload has so many stripes that one has a fragment on each of any three storage servers.
+type manyPartUpload struct {
+	*fixture
+	id       string
+	contents [][]byte
+	parts    []client.PartInfo
+	options  client.CompleteOptions
+}
+
+func (f *fixture) stageManyParts() *manyPartUpload {
+	info, err := f.store.CreateUpload(f.ctx, bucket, "key", client.UploadOptions{})
+	require.NoError(f.t, err)
+	upload := &manyPartUpload{fixture: f, id: info.UploadID}
+	upload.options.IdempotencyKey = "completion"
+	for index := range 60 {
+		upload.contents = append(upload.contents, testutil.GenerateBytes(256<<10))
+		upload.parts = append(upload.parts, f.stagePartOf("key", upload.id, index+1, upload.contents[index]))
+	}
+	return upload
+}
+
+func (u *manyPartUpload) completeUpload() error {
+	ctx, cancel := context.WithTimeout(u.ctx, 10*time.Second)
+	defer cancel()
+	_, err := u.store.CompleteUpload(ctx, bucket, "key", u.id, u.parts, u.options)
+	return err
+}
+
+func (u *manyPartUpload) requireReadableObject() {
+	reader, err := u.store.Get(u.ctx, bucket, "key", client.GetOptions{})
+	require.NoError(u.t, err)
+	defer reader.Close()
+	var content bytes.Buffer
+	_, err = reader.WriteTo(&content)
+	require.NoError(u.t, err)
+	require.True(u.t, bytes.Equal(slices.Concat(u.contents...), content.Bytes()))
+}
+
+// replaceStorageDisks empties the first serverCount storage servers at once.
+func (f *fixture) replaceStorageDisks(serverCount int) {
+	for _, node := range f.listStorageNodes()[:serverCount] {
+		node.Kill()
+		node.ReplaceDisk(filesystem.NewMemory())
+		require.NoError(f.t, node.Start())
+	}
+	time.Sleep(time.Minute)
+}
+
+func TestCompletionDiscardsLostPartsAndAcceptsTheirReplacements(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		upload := f.stageManyParts()
+		f.replaceStorageDisks(3)
+		require.ErrorIs(t, upload.completeUpload(), client.ErrInvalidPart)
+		_, err := f.store.Stat(f.ctx, bucket, "key")
+		require.ErrorIs(t, err, client.ErrNotFound)
+
+		_, keptParts, err := f.store.ListAllParts(f.ctx, bucket, "key", upload.id)
+		require.NoError(t, err)
+		require.NotEmpty(t, keptParts)
+		require.Less(t, len(keptParts), len(upload.parts))
+		for index, part := range upload.parts {
+			if !slices.ContainsFunc(keptParts, func(kept client.PartInfo) bool { return kept.ID == part.ID }) {
+				upload.parts[index] = f.stagePartOf("key", upload.id, part.Number, upload.contents[index])
+			}
+		}
+		require.NoError(t, upload.completeUpload())
+		upload.requireReadableObject()
+	})
+}
+
+func TestCompletionKeepsPartsDuringAnOutage(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		upload := f.stageManyParts()
+		nodes := f.listStorageNodes()[:3]
+		for _, node := range nodes {
+			node.Kill()
+		}
+		time.Sleep(30 * time.Second)
+		require.ErrorIs(t, upload.completeUpload(), client.ErrUnavailable)
+		require.NoError(t, nodes[0].Start())
+		require.NoError(t, upload.completeUpload())
+		upload.requireReadableObject()
+	})
+}
+
+func TestRepeatedCompletionKeepsItsOutcomeAfterALoss(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		upload := f.stageManyParts()
+		require.NoError(t, upload.completeUpload())
+		f.replaceStorageDisks(3)
+		require.NoError(t, upload.completeUpload())
+	})
+}
