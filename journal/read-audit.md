@@ -19,6 +19,8 @@ None of the rejected ones was built, so they have no measurements.
 
 The protocol gained a flag in the bucket and in the log entry, the caller in a lookup, and `REPORT_REFUSAL`.
 
+Since v0.6.0 the record is [synced before the reply](bugs/crash-loses-read-records.md), and [each key keeps a share](bugs/reader-evicts-audit-records.md). The measurements below precede that.
+
 ## Decisions
 
 - **The forwarder records, not the leader.** The leader sees merged lookups, without addresses. The forwarder removes the caller before it merges them.
@@ -102,7 +104,6 @@ The writer now compares the file's identity too. A replacement during a batch ca
 
 ## Not done
 
-- A reader can evict earlier reads by making millions. Only shipping protects them.
 - The fault harness does not check the records of listings, absent keys, creates or refusals.
 
 Another model read the fixes for a stopping server and for a failing log, and found no defect. It ran no test of its own.

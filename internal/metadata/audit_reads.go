@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"cmp"
+
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/auditlog"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
@@ -8,8 +10,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// In a bucket with audits_reads, the server that answers a client queues the record of a read before the reply.
-// If a function of this file fails, its error must replace that reply. See docs/reference/audit-log.md.
+// In a bucket with audits_reads, the server that answers a client syncs the record of a read before the reply.
+// The functions that begin with "record" block for that. If one fails, its error must replace that reply.
+// See docs/reference/audit-log.md.
 
 const (
 	readAction        = "read"
@@ -37,8 +40,14 @@ func (s *Server) newLocalRecord(
 func (s *Server) recordRead(
 	caller *protocol.Caller, action string, bucketID protocol.BucketID, key string, object *protocol.Object,
 ) error {
+	return s.queueRead(caller, action, bucketID, key, object).WaitForSync(s.ctx)
+}
+
+func (s *Server) queueRead(
+	caller *protocol.Caller, action string, bucketID protocol.BucketID, key string, object *protocol.Object,
+) auditlog.PendingReads {
 	if !s.auditsReads(bucketID) {
-		return nil
+		return auditlog.PendingReads{}
 	}
 	record := s.newLocalRecord(caller, action, bucketID, key)
 	record.Version = object.GetVersion()
@@ -46,24 +55,40 @@ func (s *Server) recordRead(
 	return s.auditLog.AppendReads(record)
 }
 
-// recordLookup records a lookup whose result is lookupErr or, if that is nil, response.
-func (s *Server) recordLookup(
+// answerLookup replies with refusal or, if that is nil, response, once the lookup is recorded. It does not block.
+func (s *Server) answerLookup(
+	call *rpc.Call, caller *protocol.Caller,
+	request *protocol.LookupRequest, response *protocol.LookupResponse, refusal *protocol.Error,
+) {
+	var lookupErr error
+	if refusal != nil {
+		lookupErr = refusal
+	}
+	pending := s.queueLookup(caller, request, response, lookupErr)
+	if pending.IsEmpty() {
+		sendReply(call, response, lookupErr)
+		return
+	}
+	go func() { sendReply(call, response, cmp.Or(pending.WaitForSync(s.ctx), lookupErr)) }()
+}
+
+func (s *Server) queueLookup(
 	caller *protocol.Caller, request *protocol.LookupRequest, response *protocol.LookupResponse, lookupErr error,
-) error {
+) auditlog.PendingReads {
 	if lookupErr == nil {
 		action := statAction
 		if (request.Length > 0) || (len(response.InlineData)+len(response.Stripes)+len(response.Spans) > 0) {
 			action = readAction
 		}
-		return s.recordRead(caller, action, request.BucketId, request.Key, response.GetObject())
+		return s.queueRead(caller, action, request.BucketId, request.Key, response.GetObject())
 	}
 	switch protocol.GetCode(lookupErr) {
 	case protocol.Code_NOT_FOUND, protocol.Code_INVALID_RANGE, protocol.Code_PRECONDITION_FAILED:
 		// These errors describe the key.
-		return s.recordRead(caller, statAction, request.BucketId, request.Key, nil)
+		return s.queueRead(caller, statAction, request.BucketId, request.Key, nil)
 	default:
 		s.recordMissingGrant(caller, request.BucketId, clustermap.Read, request.Key, lookupErr)
-		return nil
+		return auditlog.PendingReads{}
 	}
 }
 
@@ -90,7 +115,7 @@ func (s *Server) recordLookupBatch(
 			records = append(records, &record)
 		}
 	}
-	return s.auditLog.AppendReads(records...)
+	return s.auditLog.AppendReads(records...).WaitForSync(s.ctx)
 }
 
 // recordBackup records a reply with a shard's rows or entries, which may belong to any bucket.
@@ -100,7 +125,7 @@ func (s *Server) recordBackup(call *rpc.Call, groupID protocol.GroupID) error {
 	}
 	for _, bucket := range s.options.Router.View().Buckets() {
 		if bucket.AuditsReads && !bucket.IsDeleted {
-			return s.auditLog.AppendReads(s.newLocalRecord(call.GetCaller(nil), "backup", 0, ""))
+			return s.auditLog.AppendReads(s.newLocalRecord(call.GetCaller(nil), "backup", 0, "")).WaitForSync(s.ctx)
 		}
 	}
 	return nil

@@ -14,11 +14,10 @@ import (
 // Every replica writes the audit records of the committed entries, so no record depends on one server.
 
 func openAuditLog(options Options) (*auditlog.Log, error) {
-	defaultDirectory := options.FS.PathJoin(options.Directory, "audit")
-	directory := cmp.Or(options.AuditLogDirectory, defaultDirectory)
+	directory := cmp.Or(options.AuditLogDirectory, options.FS.PathJoin(options.Directory, "audit"))
 	log, err := auditlog.Open(auditlog.Options{
 		FS: options.FS, Directory: directory, ServerName: options.Node.Name, MaxStreamBytes: options.AuditLogBytes,
-		FallbackDirectory: defaultDirectory, Logger: options.Logger, Registerer: options.Registerer,
+		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the audit log in %s: %w", directory, err)
@@ -51,7 +50,7 @@ func (r *auditRecorder) logAppliedCommand(
 	shardID protocol.ShardID, index uint64, memberIndex int, command *protocol.Command, result *protocol.CommandResult,
 ) {
 	outcome := result.Outcome
-	if command.AuditsCreates && isRefusedByShard(result) {
+	if command.AuditsCreates && isRefusedByShard(command, result) {
 		r.recordRefusedCommand(shardID, index, memberIndex, command)
 	}
 	// A refused write has no version, and a retry has that of an earlier entry.

@@ -52,11 +52,11 @@ func (s *Server) recordRefusedChange(change *protocol.AuditedChange) {
 }
 
 // isRefusedByShard reports an overwrite with a create grant, a change of another key's upload, or the deletion of a
-// protected version. Only the shard's state decides these.
-func isRefusedByShard(result *protocol.CommandResult) bool {
+// protected version. Only the shard's state decides these. A ResolveWrite merely returns another request's refusal.
+func isRefusedByShard(command *protocol.Command, result *protocol.CommandResult) bool {
 	isRefused := result.Outcome.GetLacksWriteGrant() || result.Outcome.GetViolatesRetention() ||
 		(result.Error.GetCode() == protocol.Code_PERMISSION_DENIED)
-	return isRefused && !result.IsReplayed
+	return isRefused && !result.IsReplayed && (command.GetResolveWrite() == nil)
 }
 
 // recordRefusedCommand runs on the apply goroutine of every replica.

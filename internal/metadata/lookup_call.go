@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -268,12 +267,10 @@ func (s *Server) sendProvisionalReply(call *rpc.Call, spans []*protocol.LocatedS
 // sendResults answers the call with rows that are known to be current, or with their claim.
 func (c *lookupCall) sendResults() {
 	if !c.isForwarded {
+		// The server that received a lookup from its client records and counts it.
+		request := c.lookups[0].request
 		response, refusal := c.lookups[0].buildResult()
-		if refusal != nil {
-			c.call.Fail(refusal)
-		} else {
-			c.call.Reply(response)
-		}
+		c.server.answerLookup(c.call, c.call.GetCaller(request.Caller), request, response, refusal)
 		return
 	}
 	results := make([]*protocol.LookupResult, len(c.lookups))
@@ -299,10 +296,6 @@ func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
 	}
 	if (err == nil) && !l.request.IsRunCheck {
 		err = checkManifestAccess(l.server.options.Router.View(), l.request.Key)
-	}
-	// The server that received a lookup from its client records and counts it.
-	if !l.isForwarded {
-		err = cmp.Or(l.server.recordLookup(l.call.GetCaller(l.request.Caller), l.request, l.response, err), err)
 	}
 	if l.request.WaitMs == 0 && !l.isForwarded {
 		l.server.metrics.lookupLatency.Observe(time.Since(l.startTime).Seconds())

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -208,12 +207,7 @@ func (f *lookupForwarder) answerCalls(batch *lookupBatch, results []*protocol.Lo
 		}
 		f.server.metrics.lookupLatency.Observe(time.Since(forwarded.startTime).Seconds())
 		result := results[forwarded.lookupIndex]
-		var refusal error
-		if result.Error != nil {
-			refusal = result.Error
-		}
 		request := batch.lookups[forwarded.lookupIndex].Request
-		auditErr := f.server.recordLookup(forwarded.caller, request, result.Response, refusal)
-		sendReply(forwarded.call, result.Response, cmp.Or(auditErr, refusal))
+		f.server.answerLookup(forwarded.call, forwarded.caller, request, result.Response, result.Error)
 	}
 }

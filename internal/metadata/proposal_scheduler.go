@@ -58,12 +58,15 @@ func (s *proposalScheduler) queueProposal(call *rpc.Call, request *protocol.Prop
 				latency = time.Since(startTime)
 			}
 			s.proposals.EndRequest(keyID, latency)
-			if (err == nil) && (result.Lookup != nil) {
+			if (err != nil) || (result.Lookup == nil) {
+				answer(result, err)
+				return
+			}
+			go func() {
 				command := request.Command
 				caller := call.GetCaller(request.Caller)
-				err = s.recordRead(caller, readAction, command.BucketId, command.Key, result.Lookup.Object)
-			}
-			answer(result, err)
+				answer(result, s.recordRead(caller, readAction, command.BucketId, command.Key, result.Lookup.Object))
+			}()
 		}
 		err := call.CheckDeadline()
 		if err != nil {

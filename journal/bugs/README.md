@@ -432,6 +432,9 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A crash lost the audit records of acknowledged deletes](audit-log-loses-deletes.md)
 - [The audit log recorded changes that never committed](fence-logs-uncommitted-changes.md)
 - [Stopping a server with a full audit disk lost records of served reads](stop-loses-read-records.md)
+- [A crash lost the audit records of answered reads](crash-loses-read-records.md)
+- [One reader evicted the audit records of all others](reader-evicts-audit-records.md)
+- [Audit records named the wrong access key](audit-records-name-wrong-key.md)
 - [One full audit disk made a third of an audited bucket unreadable](full-audit-disk-stops-reads.md)
 - [A key without a grant could try to watch or delete an audited bucket without a record](refusal-without-grant-unrecorded.md)
 - [A create grant changed another key's upload](create-grant-alters-foreign-upload.md)

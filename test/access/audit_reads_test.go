@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -230,11 +231,6 @@ func TestReadsAreRefusedWhileTheirLogFails(t *testing.T) {
 			}
 		}
 		setLogError(syscall.EIO)
-		// A server detects the failure with its first record. Only the first one may hand over its leaderships.
-		for range 2 {
-			require.NoError(f, f.readObject(store, "key"))
-			time.Sleep(2 * time.Second)
-		}
 		ctx, cancel := context.WithTimeout(f.Context(), 5*time.Second)
 		defer cancel()
 		_, err := store.Stat(ctx, "runs", "key")
@@ -243,8 +239,8 @@ func TestReadsAreRefusedWhileTheirLogFails(t *testing.T) {
 		require.NoError(f, getError(store.Stat(f.Context(), "other", "key")))
 
 		setLogError(nil)
-		require.Equal(f, []string{"read user@user key"}, readNewRecords())
-		require.NoError(f, getError(store.Stat(f.Context(), "runs", "key")))
+		require.NoError(f, f.readObject(store, "key"))
+		require.Contains(f, readNewRecords(), "read user@user key")
 	})
 }
 
@@ -331,29 +327,27 @@ func TestRefusedDeletionOfRetainedVersionIsRecorded(t *testing.T) {
 		_, err = store.DeleteVersion(f.Context(), "kept", "key", info.VersionID, client.DeleteVersionOptions{})
 		require.Error(f, err)
 		require.Contains(f, readNewRecords(), "refuse user@user key delete_version AccessDenied")
+
+		refusal, _ := errors.AsType[*client.Error](err)
+		_, err = f.newClient(f.administrator).Resolve(f.Context(), "kept", "key", refusal.WriteID)
+		require.NoError(f, err)
+		require.Empty(f, readNewRecords(), "the resolution is no refusal")
 	})
 }
 
-func TestStoppedServerLosesOnlyItsLatestReads(t *testing.T) {
+func TestStoppedServerLosesNoAnsweredRead(t *testing.T) {
 	runWithAndWithoutTLS(t, func(f *fixture) {
-		const maxLossInterval = 300 * time.Millisecond
 		store := f.newClient(f.user)
 		f.setReadAudit(true)
 		readNewRecords := f.newRecordReader()
 		var expected []string
 		for nodeIndex, node := range f.cluster.ListNodes(config.RoleMetadata) {
 			isGraceful := nodeIndex == 0
-			answerTimes := map[string]time.Time{}
 			for keyIndex := range 50 {
 				time.Sleep(20 * time.Millisecond)
 				key := fmt.Sprint(nodeIndex, "/", keyIndex)
 				require.ErrorIs(f, getError(store.Stat(f.Context(), "runs", key)), client.ErrNotFound)
-				answerTimes[key] = time.Now()
-			}
-			for key, answerTime := range answerTimes {
-				if isGraceful || (time.Since(answerTime) > maxLossInterval) {
-					expected = append(expected, "stat user@user "+key)
-				}
+				expected = append(expected, "stat user@user "+key)
 			}
 			if isGraceful {
 				require.NoError(f, node.Shutdown())

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// readSyncInterval is the age up to which a crash may lose the record of a read, apart from the time of the syncs.
-	readSyncInterval = 250 * time.Millisecond
 	// readLogCatchUpTime covers a retry and two slow syncs after the end of a disk fault or a pause.
 	readLogCatchUpTime = 6 * time.Second
 )
@@ -68,29 +66,26 @@ func (m *auditedMachine) start() error {
 }
 
 func (m *auditedMachine) kill() {
-	defer m.recordStop(true, time.Now())
+	defer m.recordStop()
 	m.machine.kill()
 }
 
 func (m *auditedMachine) powerOff(survivalProbability float64) error {
-	defer m.recordStop(true, time.Now())
+	defer m.recordStop()
 	return m.machine.powerOff(survivalProbability)
 }
 
 func (m *auditedMachine) shutDown() {
-	defer m.recordStop(false, time.Now())
+	defer m.recordStop()
 	m.machine.shutDown()
 }
 
-// recordStop follows a stop that began at stopTime.
-func (m *auditedMachine) recordStop(isCrash bool, stopTime time.Time) {
+// recordStop follows a stop, which excuses no answered read.
+func (m *auditedMachine) recordStop() {
 	if m.isStopped {
 		return
 	}
 	m.isStopped = true
-	if isCrash || m.wasStalledAt(stopTime) {
-		m.excuseUnsyncedReads(stopTime)
-	}
 	m.shipRecords()
 }
 
@@ -99,7 +94,7 @@ func (m *auditedMachine) excuseUnsyncedReads(lossTime time.Time) {
 	if m.wasStalledAt(lossTime) {
 		lossTime = m.stallInterval.Start
 	}
-	start := lossTime.Add(-readSyncInterval - m.getMaxSyncDuration())
+	start := lossTime.Add(-m.getMaxSyncDuration())
 	m.lossIntervals = append(m.lossIntervals, history.Interval{Start: start, End: time.Now()})
 }
 
@@ -151,7 +146,6 @@ func (h *host) updateReadLog(update func(*auditedMachine)) {
 
 // checkReadAudit requires that the workload has ended its calls, and that no fault is active.
 func (n *nemesis) checkReadAudit() {
-	time.Sleep(readSyncInterval + n.listServers()[0].machine.getMaxSyncDuration())
 	recordCounts := map[history.ReadRecord]int{}
 	var lossIntervals []history.Interval
 	for _, server := range slices.Concat(n.listServers(), n.removedHosts) {

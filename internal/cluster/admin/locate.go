@@ -34,11 +34,14 @@ func Locate(ctx context.Context, router *routing.Router, bucketName, key string)
 	if err != nil {
 		return nil, err
 	}
-	return status.LocateObject(ctx, router, bucketName, key)
+	return status.LocateObject(ctx, router, bucketName, key, nil)
 }
 
 // LocateObject is Locate with the router's cached map. It needs only the leader of the key's shard.
-func (s *Status) LocateObject(ctx context.Context, router *routing.Router, bucketName, key string) (*Location, error) {
+// A node that acts for a user names that caller for the audit log; otherwise it is nil.
+func (s *Status) LocateObject(
+	ctx context.Context, router *routing.Router, bucketName, key string, caller *protocol.Caller,
+) (*Location, error) {
 	view := router.View()
 	bucket := view.BucketByName(bucketName)
 	if bucket == nil {
@@ -52,7 +55,7 @@ func (s *Status) LocateObject(ctx context.Context, router *routing.Router, bucke
 	}
 	response := new(protocol.LookupResponse)
 	request := &protocol.LookupRequest{
-		BucketId: bucket.Id, Key: key, Length: protocol.MaxObjectBytes, AcceptsSpans: true,
+		BucketId: bucket.Id, Key: key, Length: protocol.MaxObjectBytes, AcceptsSpans: true, Caller: caller,
 	}
 	err := router.CallGroup(ctx, location.ShardID, rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: request, Response: response,

@@ -30,6 +30,8 @@ type fileSeries struct {
 	directory string
 	stream    Stream
 	maxBytes  int64
+	// evictor is nil for a stream that removes its oldest files.
+	evictor *fairEvictor
 
 	// file is the newest one, or nil if the next write must create one.
 	file       vfs.File
@@ -85,15 +87,16 @@ func (s *fileSeries) rotateFile() error {
 		return err
 	}
 	s.closeFile()
+	hasFailedEviction := s.evictor.waitForEviction()
 	fileNumbers, err := s.listFileNumbers()
 	if err != nil {
 		return err
 	}
-	err = s.removeOldestFiles(fileNumbers)
+	s.fileNumber = max(time.Now().UnixMilli(), slices.Max(append(fileNumbers, s.fileNumber))+1)
+	err = s.evictRecords(fileNumbers, hasFailedEviction)
 	if err != nil {
 		return err
 	}
-	s.fileNumber = max(time.Now().UnixMilli(), slices.Max(append(fileNumbers, s.fileNumber))+1)
 	file, err := s.fs.Create(s.formatPath(s.fileNumber), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -124,22 +127,60 @@ func (s *fileSeries) listFileNumbers() (fileNumbers []int64, _ error) {
 	return fileNumbers, err
 }
 
-// removeOldestFiles leaves space for one more full file. It also removes the empty files of failed writes,
-// which would otherwise evict records while the disk is full.
-func (s *fileSeries) removeOldestFiles(fileNumbers []int64) error {
-	totalBytes := s.maxBytes / filesPerStream
-	for _, fileNumber := range slices.Backward(fileNumbers) {
+// storedFile is a closed file that is not empty.
+type storedFile struct {
+	path      string
+	sizeBytes int64
+}
+
+// getUsedBytes returns the space that the file counts for.
+func (f storedFile) getUsedBytes() int64 { return max(f.sizeBytes, minFileBytes) }
+
+// evictRecords leaves space for one more full file, or has the evictor do so in the background. It also removes the
+// empty files of failed writes, which would otherwise evict records while the disk is full.
+func (s *fileSeries) evictRecords(fileNumbers []int64, hasFailedEviction bool) error {
+	var files []storedFile
+	excessBytes := s.maxBytes/filesPerStream - s.maxBytes
+	for _, fileNumber := range fileNumbers {
 		path := s.formatPath(fileNumber)
 		info, err := s.fs.Stat(path)
-		if (err == nil) && (info.Size() > 0) {
-			totalBytes += max(info.Size(), minFileBytes)
-		}
-		if (err == nil) && ((info.Size() == 0) || (totalBytes > s.maxBytes)) {
+		if (err == nil) && (info.Size() == 0) {
 			err = s.fs.Remove(path)
+		} else if err == nil {
+			files = append(files, storedFile{path: path, sizeBytes: info.Size()})
+			excessBytes += files[len(files)-1].getUsedBytes()
 		}
-		if (err != nil) && !errors.Is(err, fs.ErrNotExist) {
+		if ignoreAbsence(err) != nil {
+			return err
+		}
+	}
+	if (s.evictor != nil) && (excessBytes > 0) {
+		run := &eviction{
+			fs: s.fs, directory: s.directory, files: files, excessBytes: excessBytes,
+			protectedBytes: s.maxBytes / 2, copyPath: s.formatPath(s.fileNumber),
+		}
+		s.fileNumber++
+		s.evictor.startEviction(run)
+		// A repeated failure fails the write, or the files would grow without a bound.
+		if hasFailedEviction && s.evictor.waitForEviction() {
+			return s.evictor.err
+		}
+		return nil
+	}
+	for ; excessBytes > 0; files = files[1:] {
+		excessBytes -= files[0].getUsedBytes()
+		err := ignoreAbsence(s.fs.Remove(files[0].path))
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ignoreAbsence allows for a log shipper that moves the closed files.
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package auditlog
 
 import (
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,10 @@ type batch struct {
 	startTime time.Time
 	// done is closed once the records are synced, or counted as dropped.
 	done chan struct{}
+	// In the stream Reads, decided is closed once the batch's reads may be answered, or must be refused with err.
+	decided    chan struct{}
+	err        error
+	decideOnce sync.Once
 }
 
 // GuardFlushes returns a file system on which a Pebble flush first waits for the records that are already appended.

@@ -1,10 +1,10 @@
 // Package auditlog writes a metadata server's audit records to rotating files of JSON lines.
 // Appending never waits for I/O: a record that cannot be queued or written is dropped and counted.
-// The stream Reads drops nothing. It retries a failed write, and refuses further records meanwhile; see reads.go.
+// The stream Reads drops nothing: a read is answered only once its record is synced; see reads.go.
 //
 // Each Stream has a bounded queue and one goroutine, which owns the stream's files. It takes the whole queue, encodes
 // it, and syncs once. Appenders share only the queue's mutex with it, and that is never held during I/O.
-// Only a flush of the database waits for records; see Log.GuardFlushes.
+// Besides reads, only a flush of the database waits for records; see Log.GuardFlushes.
 // Package metadata decides what is recorded; docs/reference/audit-log.md has the fields and the guarantee.
 package auditlog
 
@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// syncInterval separates the batches of a stream, since its fsyncs may share a disk with the Raft log.
+	// syncInterval separates the batches that no request waits for, since they may share a disk with the Raft log.
 	syncInterval = 250 * time.Millisecond
 	closeTimeout = 2 * time.Second
 	// maxQueuedBytes bounds a stream's queue, in which a record counts as recordBytes plus its key and request.
@@ -57,8 +57,6 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// FallbackDirectory receives the reads that are still unwritten when the log closes. It may equal Directory.
-	FallbackDirectory string
 	// ServerName begins the IDs of the records that no log entry identifies.
 	ServerName string
 	// MaxStreamBytes bounds the files of each stream. 0 selects the default.
@@ -71,8 +69,6 @@ type Options struct {
 type Log struct {
 	writers map[Stream]*streamWriter
 	cancel  context.CancelFunc
-	// fallbackDirectory is Options.FallbackDirectory.
-	fallbackDirectory string
 	// refusedReadCount counts the failures of AppendReads.
 	refusedReadCount prometheus.Counter
 }
@@ -93,7 +89,7 @@ func Open(options Options) (*Log, error) {
 		Help: "Audit records that this server did not write, because its log was blocked or failed.",
 	}, []string{"stream"})
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Log{writers: map[Stream]*streamWriter{}, cancel: cancel, fallbackDirectory: options.FallbackDirectory}
+	l := &Log{writers: map[Stream]*streamWriter{}, cancel: cancel}
 	l.refusedReadCount = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "cpstore_audit_log_refused_reads_total",
 		Help: "Requests that this server refused because it could not record their reads.",
@@ -109,6 +105,10 @@ func Open(options Options) (*Log, error) {
 			wakeUp:        make(chan struct{}, 1),
 			syncRequested: make(chan struct{}, 1),
 			done:          make(chan struct{}),
+		}
+		// Any key can fill these streams.
+		if (stream == Reads) || (stream == Refusals) || (stream == Creates) {
+			l.writers[stream].files.evictor = &fairEvictor{}
 		}
 		go l.writers[stream].runWrites(ctx)
 	}
@@ -127,10 +127,9 @@ func Open(options Options) (*Log, error) {
 // AppendRecord takes ownership of record, and does not block.
 func (l *Log) AppendRecord(stream Stream, record *Record) { l.writers[stream].enqueueRecord(record) }
 
-// Close writes the queued records, but waits for each of its two directories for closeTimeout at most.
+// Close writes the queued records, but waits for closeTimeout at most.
 func (l *Log) Close() {
 	l.cancel()
-	defer l.saveUnwrittenReads()
 	timeout := time.After(closeTimeout)
 	for _, writer := range l.writers {
 		select {
@@ -163,8 +162,6 @@ type streamWriter struct {
 	lastSequence uint64
 	// isRetrying is set while the stream Reads repeats a failed write.
 	isRetrying bool
-	// unsyncedReads holds the records that the stream Reads has taken from queue, until they are synced.
-	unsyncedReads []*Record
 	// queuedBatch is nil while queue is empty. writtenBatch is its predecessor, which may be done.
 	// Only runWrites assigns writtenBatch, and reads it without mutex.
 	queuedBatch, writtenBatch *batch
@@ -184,13 +181,13 @@ func (w *streamWriter) enqueueLocked(record *Record) {
 	w.lastSequence++
 	record.sequence = w.lastSequence
 	if w.queuedBatch == nil {
-		w.queuedBatch = &batch{startTime: time.Now(), done: make(chan struct{})}
+		w.queuedBatch = &batch{startTime: time.Now(), done: make(chan struct{}), decided: make(chan struct{})}
 	}
 	w.queue = append(w.queue, record)
 	w.queuedBytes += recordBytes + len(record.Key) + len(record.Request)
 	async.Notify(w.wakeUp)
-	// The batches of a run's removal can fill the queue within syncInterval.
-	if w.queuedBytes >= maxQueuedBytes/8 {
+	// A read waits for its record. The batches of a run's removal can fill the queue within syncInterval.
+	if (w.stream == Reads) || (w.queuedBytes >= maxQueuedBytes/8) {
 		async.Notify(w.syncRequested)
 	}
 }
@@ -199,13 +196,6 @@ func (w *streamWriter) takeRecords() []*Record {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	records := w.queue
-	if w.stream == Reads {
-		if len(w.unsyncedReads) > 0 {
-			// Close has ended the retries of the previous batch, and saves the queue too.
-			return nil
-		}
-		w.unsyncedReads = records
-	}
 	w.queue = nil
 	w.queuedBytes = 0
 	w.writtenBatch = w.queuedBatch
@@ -215,6 +205,7 @@ func (w *streamWriter) takeRecords() []*Record {
 
 func (w *streamWriter) runWrites(ctx context.Context) {
 	defer close(w.done)
+	defer w.files.evictor.waitForEviction()
 	defer w.files.closeFile()
 	for {
 		select {

@@ -39,7 +39,7 @@ func runWithLog(t *testing.T, test func(*fixture)) {
 func (f *fixture) openLog() {
 	var err error
 	f.log, err = Open(Options{
-		FS: f.fs, Directory: "/audit", FallbackDirectory: "/fallback", MaxStreamBytes: testStreamBytes,
+		FS: f.fs, Directory: "/audit", MaxStreamBytes: testStreamBytes,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f, err)

@@ -2,9 +2,6 @@ package auditlog
 
 import (
 	"context"
-	"math"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
@@ -14,21 +11,55 @@ import (
 // retryInterval separates the tries of a batch of reads.
 const retryInterval = time.Second
 
+var errLogUnwritable = protocol.Errorf(protocol.Code_UNAVAILABLE,
+	"the bucket audits its reads, and the metadata server cannot write to its audit_log_directory")
+
+// PendingReads is the result of AppendReads. Its zero value stands for no record.
+type PendingReads struct {
+	log   *Log
+	batch *batch
+	err   error
+}
+
+// IsEmpty reports whether p is the zero value, for which WaitForSync returns nil at once.
+func (p PendingReads) IsEmpty() bool { return p.log == nil }
+
+// WaitForSync returns nil once the records are durable. After an error, the caller must not answer the reads: no other
+// server has their records.
+func (p PendingReads) WaitForSync(ctx context.Context) error {
+	err := p.err
+	if p.batch != nil {
+		select {
+		case <-p.batch.decided:
+			err = p.batch.err
+		case <-time.After(time.Until(p.batch.startTime.Add(blockedTimeout))):
+			err = errLogUnwritable
+		case <-ctx.Done():
+			return errLogUnwritable
+		}
+	}
+	if err != nil {
+		p.log.refusedReadCount.Inc()
+	}
+	return err
+}
+
 // AppendReads queues either all of records or none, and does not block. It takes ownership of them.
-// After an error, the caller must not answer the reads: no other server has their records.
-func (l *Log) AppendReads(records ...*Record) error {
+func (l *Log) AppendReads(records ...*Record) PendingReads {
+	if len(records) == 0 {
+		return PendingReads{}
+	}
 	w := l.writers[Reads]
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	err := w.checkWritableLocked()
 	if err != nil {
-		l.refusedReadCount.Inc()
-		return err
+		return PendingReads{log: l, err: err}
 	}
 	for _, record := range records {
 		w.enqueueLocked(record)
 	}
-	return nil
+	return PendingReads{log: l, batch: w.queuedBatch}
 }
 
 func (w *streamWriter) checkWritableLocked() error {
@@ -36,8 +67,7 @@ func (w *streamWriter) checkWritableLocked() error {
 	isBlocked := (written != nil) && !written.isDone() && (time.Since(written.startTime) > blockedTimeout)
 	switch {
 	case w.isRetrying || isBlocked:
-		return protocol.Errorf(protocol.Code_UNAVAILABLE,
-			"the bucket audits its reads, and the metadata server cannot write to its audit_log_directory")
+		return errLogUnwritable
 	case w.queuedBytes >= maxQueuedBytes:
 		return protocol.Errorf(protocol.Code_OVERLOADED,
 			"the bucket audits its reads, and the audit log has %d bytes of unwritten records", w.queuedBytes)
@@ -54,12 +84,14 @@ func (l *Log) IsRefusingReads() bool {
 	return (err != nil) && (protocol.GetCode(err) == protocol.Code_UNAVAILABLE)
 }
 
-// finishReads follows a batch's first write, whose result is writeErr. It repeats a failed one until it succeeds or
-// ctx ends.
+// finishReads follows a batch's first write, whose result is writeErr. After a failure it refuses the waiting reads,
+// and repeats the write until it succeeds or ctx ends.
 func (w *streamWriter) finishReads(ctx context.Context, records []*Record, writeErr error) {
 	for writeErr != nil {
 		w.mutex.Lock()
 		w.isRetrying = true
+		w.writtenBatch.decideReads(errLogUnwritable)
+		w.queuedBatch.decideReads(errLogUnwritable)
 		w.mutex.Unlock()
 		if async.Sleep(ctx, retryInterval) != nil {
 			return
@@ -73,36 +105,16 @@ func (w *streamWriter) finishReads(ctx context.Context, records []*Record, write
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isRetrying = false
-	w.unsyncedReads = nil
+	w.writtenBatch.decideReads(nil)
 }
 
-// saveUnwrittenReads writes the records that the stream Reads has not synced to fallbackDirectory.
-func (l *Log) saveUnwrittenReads() {
-	w := l.writers[Reads]
-	w.mutex.Lock()
-	records := slices.Concat(w.unsyncedReads, w.queue)
-	w.mutex.Unlock()
-	if len(records) == 0 {
+// decideReads keeps the first decision. b may be nil.
+func (b *batch) decideReads(err error) {
+	if b == nil {
 		return
 	}
-	// Its maxBytes evicts no file.
-	files := fileSeries{fs: w.files.fs, directory: l.fallbackDirectory, stream: Reads, maxBytes: math.MaxInt64}
-	fallback := &streamWriter{idPrefix: w.idPrefix, files: files}
-	result := make(chan error, 1)
-	go func() {
-		defer fallback.files.closeFile()
-		result <- fallback.writeRecords(records)
-	}()
-	err := os.ErrDeadlineExceeded
-	select {
-	case err = <-result:
-	case <-time.After(closeTimeout):
-	}
-	logger := w.logger.With("record_count", len(records), "directory", l.fallbackDirectory)
-	if err != nil {
-		w.droppedCount.Add(float64(len(records)))
-		logger.Error("unwritten audit records of reads are lost", "error", err)
-		return
-	}
-	logger.Warn("saved the unwritten audit records of reads")
+	b.decideOnce.Do(func() {
+		b.err = err
+		close(b.decided)
+	})
 }

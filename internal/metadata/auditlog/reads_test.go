@@ -4,7 +4,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +11,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
+
+func (f *fixture) recordRead(key string) error {
+	return f.log.AppendReads(&Record{Key: key}).WaitForSync(f.Context())
+}
 
 func TestRetriesOfReadsEvictNoRecord(t *testing.T) {
 	runWithLog(t, func(f *fixture) {
@@ -23,13 +26,13 @@ func TestRetriesOfReadsEvictNoRecord(t *testing.T) {
 			return nil
 		})
 		largeKey := strings.Repeat("k", testStreamBytes/16)
-		require.NoError(f, f.log.AppendReads(&Record{Key: largeKey}))
+		require.ErrorIs(f, f.recordRead(largeKey), errLogUnwritable)
 		time.Sleep(time.Minute)
-		require.Equal(f, protocol.Code_UNAVAILABLE, protocol.GetCode(f.log.AppendReads(&Record{Key: "refused"})))
+		require.Equal(f, protocol.Code_UNAVAILABLE, protocol.GetCode(f.recordRead("refused")))
 
 		f.fs.SetFaultHook(nil)
 		time.Sleep(2 * retryInterval)
-		require.NoError(f, f.log.AppendReads(&Record{Key: "later"}))
+		require.NoError(f, f.recordRead("later"))
 		time.Sleep(2 * syncInterval)
 		require.Equal(f, []string{"earlier", largeKey, largeKey, "later"}, f.readKeys(Reads))
 	})
@@ -39,7 +42,7 @@ func TestBlockedLogRefusesReads(t *testing.T) {
 	for expectedCode, fillLog := range map[protocol.Code]func(*fixture){
 		protocol.Code_UNAVAILABLE: func(*fixture) { time.Sleep(blockedTimeout) },
 		protocol.Code_OVERLOADED: func(f *fixture) {
-			require.NoError(f, f.log.AppendReads(&Record{Key: strings.Repeat("k", maxQueuedBytes)}))
+			require.NoError(f, f.log.AppendReads(&Record{Key: strings.Repeat("k", maxQueuedBytes)}).err)
 		},
 	} {
 		runWithLog(t, func(f *fixture) {
@@ -51,40 +54,29 @@ func TestBlockedLogRefusesReads(t *testing.T) {
 			})
 			f.writeKeys(Reads, "blocked")
 			fillLog(f)
-			require.Equal(f, expectedCode, protocol.GetCode(f.log.AppendReads(&Record{Key: "refused"})))
+			require.Equal(f, expectedCode, protocol.GetCode(f.recordRead("refused")))
 		})
 	}
 }
 
-func TestCloseSavesUnwrittenReads(t *testing.T) {
+func TestReadIsDurableOrRefused(t *testing.T) {
 	for _, isBlocked := range []bool{false, true} {
 		runWithLog(t, func(f *fixture) {
+			require.NoError(f, f.recordRead("answered"))
+			crashed := &fixture{T: f.T, fs: f.fs.CrashClone()}
+			require.Equal(f, []string{"answered"}, crashed.readKeys(Reads))
+
 			unblocked := make(chan struct{})
 			defer close(unblocked)
-			f.fs.SetFaultHook(func(_ filesystem.Operation, name string) error {
-				if !strings.HasPrefix(name, "/audit") {
-					return nil
-				}
-				time.Sleep(syncInterval)
+			f.fs.SetFaultHook(func(filesystem.Operation, string) error {
 				if isBlocked {
 					<-unblocked
 				}
 				return syscall.ENOSPC
 			})
-			require.NoError(f, f.log.AppendReads(&Record{Key: "taken"}))
-			synctest.Wait()
-			require.NoError(f, f.log.AppendReads(&Record{Key: "queued"}))
-			time.Sleep(2 * blockedTimeout)
-			require.True(f, f.log.IsRefusingReads())
-			f.log.Close()
-
-			names, err := f.fs.List("/fallback")
-			require.NoError(f, err)
-			require.Len(f, names, 1)
-			lines, err := filesystem.ReadFile(f.fs, "/fallback/"+names[0])
-			require.NoError(f, err)
-			require.Regexp(f, `^\{.*"key":"taken".*\}\n\{.*"key":"queued".*\}\n$`, string(lines))
-			f.fs.SetFaultHook(nil)
+			taken := f.log.AppendReads(&Record{Key: "taken"})
+			require.ErrorIs(f, f.recordRead("queued"), errLogUnwritable)
+			require.ErrorIs(f, taken.WaitForSync(f.Context()), errLogUnwritable)
 		})
 	}
 }

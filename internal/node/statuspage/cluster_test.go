@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -219,5 +220,28 @@ func TestPageListsTheLargestBuckets(t *testing.T) {
 		time.Sleep(reportDelay)
 		return f.requirePage("/", http.StatusOK, "952 more buckets",
 			`</th></tr>\s*<tr><td>runs<.*\s*<tr><td>small</td><td>1</td><td>7 B<.*\s*<tr><td>empty-0<`)
+	})
+}
+
+func TestSearchIsAuditedUnderTheKeyOfTheUser(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) string {
+		require.NoError(t, f.client.UpdateBucket(t.Context(), "runs", client.BucketUpdate{AuditsReads: new(true)}))
+		time.Sleep(reportDelay)
+		page := f.requirePage("/?find=runs/key-0", http.StatusOK)
+		var records []byte
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			fileSystem := node.GetFileSystem()
+			directory := fileSystem.PathJoin(node.Config.DataDirectory, "audit")
+			names, err := fileSystem.List(directory)
+			require.NoError(t, err)
+			for _, name := range names {
+				lines, err := filesystem.ReadFile(fileSystem, fileSystem.PathJoin(directory, name))
+				require.NoError(t, err)
+				records = append(records, lines...)
+			}
+		}
+		accessKey := f.NewClientConfig("page").AccessKey
+		require.Regexp(t, `"read","access_key":"`+accessKey+`".*"client_address":"192.0.2.1".*"key-0"`, string(records))
+		return page
 	})
 }

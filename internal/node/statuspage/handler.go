@@ -53,7 +53,7 @@ func NewHandler(router *routing.Router) http.Handler {
 		content.Refresh = formatRefresh(request)
 		ctx, cancel := context.WithTimeout(request.Context(), queryTimeout)
 		defer cancel()
-		content.Search = runSearch(ctx, router, status, request.URL.Query().Get("find"))
+		content.Search = runSearch(ctx, router, status, request)
 		var body bytes.Buffer
 		err := getPageTemplate().Execute(&body, content)
 		if err != nil {

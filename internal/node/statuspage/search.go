@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -27,11 +29,19 @@ type search struct {
 	LocationError error
 }
 
-func runSearch(ctx context.Context, router *routing.Router, status *admin.Status, query string) search {
+// newCaller describes the user of a request that has passed requireLogin.
+func newCaller(request *http.Request) *protocol.Caller {
+	keyID, _, _ := request.BasicAuth()
+	host, _, _ := net.SplitHostPort(request.RemoteAddr)
+	return &protocol.Caller{KeyId: keyID, Address: cmp.Or(host, request.RemoteAddr)}
+}
+
+func runSearch(ctx context.Context, router *routing.Router, status *admin.Status, request *http.Request) search {
+	query := request.URL.Query().Get("find")
 	result := search{Query: query}
 	name, key, isExactName := strings.Cut(query, "/")
 	if key != "" {
-		result.Location, result.LocationError = status.LocateObject(ctx, router, name, key)
+		result.Location, result.LocationError = status.LocateObject(ctx, router, name, key, newCaller(request))
 	}
 	view := router.View()
 	var buckets []*protocol.Bucket

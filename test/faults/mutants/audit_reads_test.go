@@ -13,17 +13,21 @@ func TestEachRuleOfAuditedReadsHasAFailingTest(t *testing.T) {
 		"forwarded-lookup": {
 			substitution{
 				"internal/metadata/lookup_forwarding.go",
-				"recordLookup(forwarded.caller,", "recordLookup(nil,",
+				"answerLookup(forwarded.call, forwarded.caller,", "answerLookup(forwarded.call, nil,",
 			},
 			"./test/access", pathsTest,
 		},
 		"failed-log": {
 			substitution{logPath, "w.isRetrying || isBlocked", "isBlocked"},
-			"./test/access", "TestReadsAreRefusedWhileTheirLogFails",
+			"./internal/metadata/auditlog", "TestRetriesOfReadsEvictNoRecord",
 		},
-		"unwritten-reads": {
-			substitution{logPath, "slices.Concat(w.unsyncedReads, w.queue)", "slices.Concat(w.queue)"},
-			"./internal/metadata/auditlog", "TestCloseSavesUnwrittenReads",
+		"sync-before-reply": {
+			substitution{logPath, "if p.batch != nil {", "if false {"},
+			"./test/access", "TestStoppedServerLosesNoAnsweredRead",
+		},
+		"shares-of-owners": {
+			substitution{"internal/metadata/auditlog/fair_eviction.go", ">= shareBytes", ">= 0*shareBytes"},
+			"./internal/metadata/auditlog", "TestEvictionKeepsTheShareOfEachOwner",
 		},
 		"files-of-retries": {
 			substitution{logPath, "w.files.fs.Remove(path)", "path"},
