@@ -58,8 +58,7 @@ Now `decideAction` only compares, and `checkReplaceable` precedes every write an
 The guard's observations can become stale, so each has a counterpart in the write. The target's object is the condition. A delete repeats the last row after its fences, and so does an overwrite in an S3 store.
 An overwrite in a cluster needs no fence: a commit makes each file immutable first, which fails the overwrite, and an earlier overwrite fails that renewal. A manifest that an S3 tool puts after the guard has read its key follows no protocol, and can find a file replaced.
 
-A map records only the latest recovery of a shard. So a delete treats every earlier version as lost, and a failback treats a version that an earlier recovery has lost as deleted: both keep or report.
-Only an overwrite errs the other way, if the source is recovered twice and a client then writes the key before a failback.
+A delete treats every version before the latest recovery as lost. An overwrite and a failback follow the [recorded recoveries](bugs/mirror-overwrites-lost-version.md).
 
 **Cost.** A batch with an overwrite refreshes the source's map once, so overwrites wait for the control group, and reads each manifest key above its keys. Creations cost nothing more.
 A sweep's lookup reads up to two rows and one history more for each candidate. None of that depends on the numbers of clients and servers.

@@ -2,10 +2,12 @@ package mirror_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/mirror"
@@ -198,5 +200,70 @@ func TestWriteWithSystemMetadataOfCopyHasNoStamp(t *testing.T) {
 		siteA.putText("changed", "3")
 		requireConflicts(siteA, siteB, mirror.Options{}, keys...)
 		siteB.requireText("changed", "2")
+	})
+}
+
+func TestWriteAfterTwoRecoveriesReplacesNoLostVersion(t *testing.T) {
+	runWithSites(t, func(_ *testing.T, source, target *site) {
+		source.putText("intact", "1")
+		restore := source.recoverFromBackup()
+		source.putText("lost", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		restore()
+		source.putText("between", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		source.recoverFromBackup()()
+		for _, key := range []string{"between", "intact", "lost"} {
+			source.putText(key, "2")
+		}
+		requireConflicts(source, target, mirror.Options{}, "lost")
+		target.requireText("between", "2")
+		target.requireText("intact", "2")
+		target.requireText("lost", "1")
+	})
+}
+
+// The manifest lists versions of site B, which are all below the first index of A's new generation.
+func TestRunThatWasFailedBackIsDeletedLikeAnyOther(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteA.recoverFromBackup()()
+		siteB.publishFiles("42", map[string]string{"a": "1"})
+		requireCatchUp(siteB, siteA, mirror.Options{})
+		requireCatchUp(siteA, siteB, mirror.Options{AdoptsEqualObjects: true})
+		siteA.removeRun("42")
+		mirrorDeletes(siteA, siteB)
+		require.Empty(t, siteB.listKeys())
+	})
+}
+
+// Only the manifest's share runs, so it must take the other files over.
+func TestFailbackWritesNoManifestBesideReclaimedFiles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates a read lease and the timeouts of reads")
+	}
+	runWithSites(t, func(_ *testing.T, siteA, siteB *site) {
+		files := map[string]string{}
+		for index := range 8 {
+			files[fmt.Sprint("tile-", index)] = generateContent(100_000)
+		}
+		emptyBytes := siteA.MeasureStorageBytes()
+		siteA.publishFiles("42", files)
+		siteA.deleteKey("42/manifest.json")
+		restore := siteA.recoverFromBackup()
+		siteA.removeRun("42")
+		siteA.WaitUntil(10*time.Minute, func() error {
+			if siteA.MeasureStorageBytes() > emptyBytes+400_000 {
+				return errors.New("the fragments are not reclaimed")
+			}
+			return nil
+		})
+		directory := siteA.publishFiles("42", files)
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		restore()
+		const shareCount = 64
+		shareIndex := int(xxh3.HashString("42/manifest.json") % shareCount)
+		requireCatchUp(siteB, siteA, mirror.Options{ShareIndex: shareIndex, ShareCount: shareCount})
+		siteA.requireRun("42", directory)
 	})
 }

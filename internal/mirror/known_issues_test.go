@@ -108,19 +108,6 @@ func TestKnownIssueMirrorReplacesVersionThatS3StoreHasRestored(t *testing.T) {
 	})
 }
 
-func TestKnownIssueWriteAfterTwoRecoveriesReplacesLostVersion(t *testing.T) {
-	runWithSites(t, func(t *testing.T, source, target *site) {
-		restore := source.recoverFromBackup()
-		source.putText("key", "lost")
-		requireCatchUp(source, target, mirror.Options{})
-		restore()
-		source.recoverFromBackup()()
-		source.putText("key", "later")
-		_, _ = catchUp(source, target, mirror.Options{})
-		testutil.RequireKnownIssue(t, target.requireAnyText("key") == "later", "the only copy is replaced")
-	})
-}
-
 func TestKnownIssueS3CopyWithChangedMetadataCountsAsMirrored(t *testing.T) {
 	runWithSites(t, func(t *testing.T, source, target *site) {
 		target.usesS3 = true

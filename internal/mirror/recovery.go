@@ -3,10 +3,13 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
@@ -36,9 +39,9 @@ func predatesRecovery(view *clustermap.View, bucket, key string, version uint64)
 	return (version != 0) && (version < findRecovery(view, bucket, key).GetFirstIndex())
 }
 
-// isLostVersion reports whether the copy from which its shard was last recovered precedes a version.
+// isLostVersion reports whether a recovery of its shard may have lost a version.
 func isLostVersion(view *clustermap.View, bucket, key string, version uint64) bool {
-	return predatesRecovery(view, bucket, key, version) && (version > findRecovery(view, bucket, key).GetSourceIndex())
+	return (version != 0) && findRecovery(view, bucket, key).MayHaveLostEntry(version)
 }
 
 func (m *Mirror) newRecoveryCheck(ctx context.Context) *recoveryCheck {
@@ -83,7 +86,7 @@ func (r *recoveryCheck) checkNotLost(object targetObject) error {
 }
 
 // checkNotAtRisk fails with errSourceIsOlder if a recovery may be the reason why the source lacks the version of which
-// object is a copy. The record of an earlier recovery is gone, so each version before the latest one counts.
+// object is a copy. v0.5.0 has dropped the records of earlier recoveries, so each version before the latest one counts.
 func (r *recoveryCheck) checkNotAtRisk(object targetObject) error {
 	m := r.mirror
 	view, err := r.getSourceView()
@@ -136,6 +139,26 @@ func (r *recoveryCheck) checkOriginalIsLost(source objectio.ObjectInfo) error {
 	return err
 }
 
+// findReclaimedObjects reports for each of objects whether a recovery of the target has left it without its fragments.
+func (m *Mirror) findReclaimedObjects(ctx context.Context, objects []targetObject) ([]bool, error) {
+	isReclaimed := make([]bool, len(objects))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxRequestCount)
+	for index, object := range objects {
+		if object.mayBeReclaimed {
+			group.Go(func() (err error) {
+				isReclaimed[index], err = m.target.isReclaimed(ctx, object)
+				// Another process may have just rewritten it. The caller then looks it up again.
+				if errors.Is(err, objectio.ErrPreconditionFailed) || errors.Is(err, objectio.ErrNotFound) {
+					isReclaimed[index], err = true, nil
+				}
+				return err
+			})
+		}
+	}
+	return isReclaimed, group.Wait()
+}
+
 // recoverySearch examines a copy at one site, whose original belongs to the site of view.
 type recoverySearch struct {
 	*recoveryCheck
@@ -155,6 +178,11 @@ func (s recoverySearch) findAffectedVersion(key string, version uint64) (isFound
 		return isFound, nil
 	}
 	directory := strings.TrimSuffix(key, runs.ManifestName)
+	// No recovery up to this epoch can have unpublished the manifest, whose versions may be those of another cluster.
+	var precedingEpoch uint64
+	if !predatesRecovery(s.view, bucket, key, version) {
+		precedingEpoch = findRecovery(s.view, bucket, key).GetEpoch()
+	}
 	var keys []string
 	checkStamps := func() error {
 		versions, err := s.lookUpVersions(keys)
@@ -167,8 +195,11 @@ func (s recoverySearch) findAffectedVersion(key string, version uint64) (isFound
 	err := s.visitManifest(s.ctx, key, func(file runs.ManifestFile) error {
 		// A file may have a later stamp, and a manifest that a tool has copied lists the versions of other keys.
 		fileKey := directory + file.Path
-		isFound = isFound || s.isAffected(s.view, bucket, fileKey, file.Version)
-		if !isFound && (len(fileKey) <= objectio.MaxKeyBytes) && (findRecovery(s.view, bucket, fileKey) != nil) {
+		recovery := findRecovery(s.view, bucket, fileKey)
+		if recovery.GetEpoch() > precedingEpoch {
+			isFound = isFound || s.isAffected(s.view, bucket, fileKey, file.Version)
+		}
+		if !isFound && (len(fileKey) <= objectio.MaxKeyBytes) && (recovery != nil) {
 			keys = append(keys, fileKey)
 		}
 		if len(keys) == runWindowCount {

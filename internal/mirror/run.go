@@ -247,8 +247,15 @@ func (r *runCopy) compareFiles(
 	if err != nil {
 		return nil, nil, lookupError{wrapSiteError("target", err)}
 	}
+	isReclaimed, err := r.findReclaimedObjects(ctx, objects)
+	if err != nil {
+		return nil, nil, wrapSiteError("target", err)
+	}
 	for index, file := range files {
 		match, err := objects[index].matchFile(file), objects[index].err
+		if isReclaimed[index] {
+			match = runs.FileDiffers
+		}
 		isStored := match == runs.FileMatches
 		if (err == nil) && (match == runs.FileUndecided) {
 			isStored, err = r.hasContent(ctx, objects[index], file.Size, file.Checksum)

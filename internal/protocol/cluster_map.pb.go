@@ -1380,9 +1380,11 @@ type Recovery struct {
 	// If the source is a backup: a cluster time before which it has every acknowledged write. Otherwise 0.
 	BackupUnixMs int64 `protobuf:"varint,32,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	// The group's earlier recoveries, latest first, with the fields that locate their sources. v0.5.0 records none.
-	Predecessors  []*Recovery `protobuf:"bytes,33,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Predecessors []*Recovery `protobuf:"bytes,33,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// Unless it is 0, later leaders have overwritten the source's last entries, at most from this index on.
+	FirstOverwrittenIndex uint64 `protobuf:"varint,34,opt,name=first_overwritten_index,json=firstOverwrittenIndex,proto3" json:"first_overwritten_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1504,6 +1506,13 @@ func (x *Recovery) GetPredecessors() []*Recovery {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *Recovery) GetFirstOverwrittenIndex() uint64 {
+	if x != nil {
+		return x.FirstOverwrittenIndex
+	}
+	return 0
 }
 
 // TermStart is the earliest known committed entry of a Raft term.
@@ -2808,7 +2817,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"is_forming\x18\x04 \x01(\bR\tisForming\x12/\n" +
 	"\x14has_lost_term_starts\x18\x05 \x01(\bR\x11hasLostTermStarts\x12\"\n" +
 	"\fparity_count\x18\xc6\x05 \x01(\rR\vparityCount\x123\n" +
-	"\x15outgoing_parity_count\x18\xc7\x05 \x01(\rR\x13outgoingParityCount\"\xf6\x03\n" +
+	"\x15outgoing_parity_count\x18\xc7\x05 \x01(\rR\x13outgoingParityCount\"\xae\x04\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2825,7 +2834,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"sourceTerm\x12!\n" +
 	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndex\x12$\n" +
 	"\x0ebackup_unix_ms\x18  \x01(\x03R\fbackupUnixMs\x125\n" +
-	"\fpredecessors\x18! \x03(\v2\x11.cpstore.RecoveryR\fpredecessorsJ\x04\b\x02\x10\x03\"u\n" +
+	"\fpredecessors\x18! \x03(\v2\x11.cpstore.RecoveryR\fpredecessors\x126\n" +
+	"\x17first_overwritten_index\x18\" \x01(\x04R\x15firstOverwrittenIndexJ\x04\b\x02\x10\x03\"u\n" +
 	"\tTermStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -325,6 +325,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.SourceTerm = m.SourceTerm
 	r.SourceIndex = m.SourceIndex
 	r.BackupUnixMs = m.BackupUnixMs
+	r.FirstOverwrittenIndex = m.FirstOverwrittenIndex
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -1336,6 +1337,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 				return false
 			}
 		}
+	}
+	if this.FirstOverwrittenIndex != that.FirstOverwrittenIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2973,6 +2977,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstOverwrittenIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOverwrittenIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Predecessors) > 0 {
 		for iNdEx := len(m.Predecessors) - 1; iNdEx >= 0; iNdEx-- {
@@ -4649,6 +4660,9 @@ func (m *Recovery) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstOverwrittenIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstOverwrittenIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8261,6 +8275,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOverwrittenIndex", wireType)
+			}
+			m.FirstOverwrittenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstOverwrittenIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,7 +28,7 @@ func (r *Recovery) ListPredecessors() []*Recovery {
 	}
 	latest := &Recovery{
 		FirstIndex: r.FirstIndex, IsConfirmed: r.IsConfirmed, SurveyedIndex: r.SurveyedIndex,
-		SourceTerm: r.SourceTerm, SourceIndex: r.SourceIndex,
+		SourceTerm: r.SourceTerm, SourceIndex: r.SourceIndex, FirstOverwrittenIndex: r.FirstOverwrittenIndex,
 	}
 	predecessors := append([]*Recovery{latest}, r.Predecessors...)
 	if len(predecessors) <= maxRecoveryPredecessors {
@@ -62,6 +62,21 @@ func (r *Recovery) ListLineage(startsAtConfirmed bool) (lineage []*Recovery) {
 		}
 	}
 	return lineage
+}
+
+// MayHaveLostEntry reports whether the history that continues after r, which may be nil, may lack the entry that was
+// committed at index. It knows no recovery before one by v0.5.0.
+func (r *Recovery) MayHaveLostEntry(index uint64) bool {
+	for _, recovery := range r.ListLineage(false) {
+		if index >= recovery.FirstIndex {
+			return false
+		}
+		isOverwritten := (recovery.FirstOverwrittenIndex != 0) && (index >= recovery.FirstOverwrittenIndex)
+		if isOverwritten || (index > recovery.SourceIndex) {
+			return true
+		}
+	}
+	return false
 }
 
 // FormatName returns BUCKET/KEY, with the ID of a retained version.

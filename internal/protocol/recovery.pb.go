@@ -870,12 +870,13 @@ type GroupAssignment struct {
 	// As Recovery.import_id.
 	ImportId uint64 `protobuf:"fixed64,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	// As in Recovery.
-	TermStarts    []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	SourceTerm    uint64       `protobuf:"varint,30,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
-	SourceIndex   uint64       `protobuf:"varint,31,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
-	BackupUnixMs  int64        `protobuf:"varint,32,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermStarts            []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	SourceTerm            uint64       `protobuf:"varint,30,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	SourceIndex           uint64       `protobuf:"varint,31,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	BackupUnixMs          int64        `protobuf:"varint,32,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	FirstOverwrittenIndex uint64       `protobuf:"varint,34,opt,name=first_overwritten_index,json=firstOverwrittenIndex,proto3" json:"first_overwritten_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GroupAssignment) Reset() {
@@ -960,6 +961,13 @@ func (x *GroupAssignment) GetSourceIndex() uint64 {
 func (x *GroupAssignment) GetBackupUnixMs() int64 {
 	if x != nil {
 		return x.BackupUnixMs
+	}
+	return 0
+}
+
+func (x *GroupAssignment) GetFirstOverwrittenIndex() uint64 {
+	if x != nil {
+		return x.FirstOverwrittenIndex
 	}
 	return 0
 }
@@ -1191,7 +1199,7 @@ const file_recovery_proto_rawDesc = "" +
 	"knownEpoch\x12:\n" +
 	"\vassignments\x18\x02 \x03(\v2\x18.cpstore.GroupAssignmentR\vassignments\x12.\n" +
 	"\x13unlisted_bucket_ids\x18\x03 \x03(\rR\x11unlistedBucketIds\x12$\n" +
-	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\xa2\x02\n" +
+	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\xda\x02\n" +
 	"\x0fGroupAssignment\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
@@ -1203,7 +1211,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\vsource_term\x18\x1e \x01(\x04R\n" +
 	"sourceTerm\x12!\n" +
 	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndex\x12$\n" +
-	"\x0ebackup_unix_ms\x18  \x01(\x03R\fbackupUnixMs\"r\n" +
+	"\x0ebackup_unix_ms\x18  \x01(\x03R\fbackupUnixMs\x126\n" +
+	"\x17first_overwritten_index\x18\" \x01(\x04R\x15firstOverwrittenIndex\"r\n" +
 	"\x0eReplicaRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

@@ -315,6 +315,7 @@ func (m *GroupAssignment) CloneVT() *GroupAssignment {
 	r.SourceTerm = m.SourceTerm
 	r.SourceIndex = m.SourceIndex
 	r.BackupUnixMs = m.BackupUnixMs
+	r.FirstOverwrittenIndex = m.FirstOverwrittenIndex
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -875,6 +876,9 @@ func (this *GroupAssignment) EqualVT(that *GroupAssignment) bool {
 		return false
 	}
 	if this.BackupUnixMs != that.BackupUnixMs {
+		return false
+	}
+	if this.FirstOverwrittenIndex != that.FirstOverwrittenIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1775,6 +1779,13 @@ func (m *GroupAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstOverwrittenIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOverwrittenIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.BackupUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUnixMs))
 		i--
@@ -2311,6 +2322,9 @@ func (m *GroupAssignment) SizeVT() (n int) {
 	}
 	if m.BackupUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
+	}
+	if m.FirstOverwrittenIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstOverwrittenIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4479,6 +4493,25 @@ func (m *GroupAssignment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BackupUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOverwrittenIndex", wireType)
+			}
+			m.FirstOverwrittenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstOverwrittenIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

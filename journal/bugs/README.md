@@ -569,6 +569,9 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Mirroring
 
+- [A mirror replaced the only copy of a version that a recovery had lost](mirror-overwrites-lost-version.md)
+- [A run that was failed back was never deleted or replaced](mirror-keeps-failed-back-run.md)
+- [A failback wrote a manifest beside unreadable files](mirror-manifest-precedes-reclaimed-files.md)
 - [A key of an S3 target went back to an older version](mirror-rewrite-keeps-etag.md)
 - [A sweep deleted a current copy in MinIO](mirror-sweep-deletes-newer-copy.md)
 - [A delayed overwrite broke a run in an S3 store](mirror-late-overwrite-breaks-run.md)

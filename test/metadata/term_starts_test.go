@@ -340,3 +340,39 @@ func TestRecoveryRefusesUnverifiedWrites(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+// A mirror relies on this to keep the only copy of a lost version.
+func TestRecoveryRecordsVersionsAtOverwrittenIndexesAsLost(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 1 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		savedVersion := f.putObject("saved", 1).Version
+		leader := f.GetLeader(0)
+		others := f.listOtherMetadataNodes(leader)
+		time.Sleep(time.Second)
+		powerOffNodes(others)
+		var puts sync.WaitGroup
+		for index := range 50 {
+			puts.Go(func() {
+				_, err := f.store.Put(f.newContext(time.Second), bucketName, fmt.Sprint("unknown-", index),
+					strings.NewReader("1"), client.PutOptions{})
+				assert.Error(t, err)
+			})
+		}
+		puts.Wait()
+		leader.PowerOff()
+		f.startNodes(others...)
+		time.Sleep(10 * time.Second)
+		lostVersion := f.putObject("lost", 1).Version
+
+		f.emptyNodes(others...)
+		f.startNodes(leader)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.recoverGroups(nil))
+		recovery := f.refreshView().Group(0).Recovery
+		require.LessOrEqual(t, lostVersion, recovery.SourceIndex)
+		require.True(t, recovery.MayHaveLostEntry(lostVersion))
+		require.False(t, recovery.MayHaveLostEntry(savedVersion))
+		require.False(t, recovery.MayHaveLostEntry(f.putObject("later", 1).Version))
+	})
+}

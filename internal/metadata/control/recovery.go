@@ -108,7 +108,7 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 		SurveyedIndex: assignment.LastIndex, HasUncheckedRuns: group.Id != protocol.ControlGroupID,
 		TermStarts: assignment.TermStarts, SourceTerm: assignment.SourceTerm, SourceIndex: assignment.SourceIndex,
 		BackupUnixMs: assignment.BackupUnixMs, UnixMs: now.UnixMilli(),
-		Predecessors: group.Recovery.ListPredecessors(),
+		Predecessors: group.Recovery.ListPredecessors(), FirstOverwrittenIndex: assignment.FirstOverwrittenIndex,
 		// The clock matters only if every node has lost the map with the previous recovery.
 		FirstIndex: max(previousIndex+recoveryIndexGap, uint64(max(now.Unix(), 0))*maxEntriesPerSecond),
 	}

@@ -252,6 +252,7 @@ func (c *coordinator) assignShards(ctx context.Context, s *survey, groups []Grou
 	for _, group := range groups {
 		assignment := c.newAssignment(group)
 		assignment.TermStarts = selectTermStarts(group, termStarts[group.GroupID])
+		assignment.FirstOverwrittenIndex = findFirstOverwrittenIndex(group, termStarts[group.GroupID])
 		request.Assignments = append(request.Assignments, assignment)
 	}
 	err = c.callGroup(ctx, protocol.ControlGroupID, protocol.Method_RECOVER_GROUPS, request, new(protocol.MapChange))

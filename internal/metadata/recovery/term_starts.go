@@ -202,3 +202,25 @@ func selectTermStarts(group GroupPlan, starts []*protocol.TermStart) []*protocol
 	}
 	return selected
 }
+
+// findFirstOverwrittenIndex returns a lower bound of the indexes at which the committed log differs from group's
+// source, or 0 if starts, which is in descending order, excludes none of its entries.
+func findFirstOverwrittenIndex(group GroupPlan, starts []*protocol.TermStart) uint64 {
+	if (group.Source != SourceReplica) || group.HasLostCommits {
+		return 0
+	}
+	for _, start := range slices.Backward(starts) {
+		if !start.ExcludesEntry(group.sourceTerm, group.LastIndex) {
+			continue
+		}
+		firstIndex := start.Index
+		// Only an entry of the source's last term before start proves that the logs match up to there.
+		for _, survivor := range group.survey.replicas[group.GroupID] {
+			if (survivor.server == group.target) && (start.PreviousTerm != group.sourceTerm) {
+				firstIndex = min(firstIndex, survivor.AppliedIndex+1)
+			}
+		}
+		return firstIndex
+	}
+	return 0
+}
