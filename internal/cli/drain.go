@@ -36,7 +36,7 @@ func (a *application) newDrainCommand() *cobra.Command {
 	commands := a.newDrainTargetCommands("Move everything off a %s, then remove it", startDrain)
 	for _, command := range commands {
 		command.Flags().BoolVar(&isForced, "force", false,
-			"drain even if the other disks may lack the space, or the cluster would not survive the loss of a zone")
+			"drain even if the other disks may lack the space, or the cluster would survive fewer failures")
 	}
 	cancel := newParentCommand("cancel", "Return a draining server or disk to service",
 		a.newDrainTargetCommands("Cancel the drain of a %s", a.cancelDrain)...)

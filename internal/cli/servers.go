@@ -18,7 +18,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
-	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 	"github.com/curlew-genomics/cpstore/internal/metadata/control"
@@ -141,12 +141,12 @@ func (a *application) newInitCommand() *cobra.Command {
 			}
 			clusterID := deployment.Client.ClusterID
 			isTLS := deployment.Client.CACertificate != ""
-			survival := predictSurvival(nodes)
+			assessment := predictSurvival(nodes)
 			return a.printResult(map[string]any{
-				"cluster_id": clusterID, "node_count": len(deployment.Nodes), "tls": isTLS, "survival": survival,
+				"cluster_id": clusterID, "node_count": len(deployment.Nodes), "tls": isTLS, "survival": assessment,
 			},
 				"wrote %d node configurations of cluster %s to %s (tls=%t)\n%s", len(deployment.Nodes), clusterID,
-				arguments[1], isTLS, formatSurvival(survival))
+				arguments[1], isTLS, formatSurvival(assessment))
 		},
 	}
 	command.Flags().StringVar(
@@ -157,13 +157,13 @@ func (a *application) newInitCommand() *cobra.Command {
 }
 
 // predictSurvival returns what the cluster of a valid inventory survives while it is healthy.
-func predictSurvival(nodes inventory.Inventory) admin.Survival {
+func predictSurvival(nodes inventory.Inventory) survival.Assessment {
 	nodesByRole := map[string][]*protocol.Node{}
 	for _, server := range nodes.Servers {
 		nodesByRole[server.Role] = append(nodesByRole[server.Role], server.ToProto())
 	}
 	genesis := control.NewGenesis(nodes.Settings.ToProto(), nodesByRole[config.RoleMetadata], new(protocol.AccessKey))
-	return admin.PredictSurvival(genesis, nodesByRole[config.RoleStorage])
+	return survival.ProjectGenesis(genesis, nodesByRole[config.RoleStorage]).Assess()
 }
 
 func (a *application) newStartCommand() *cobra.Command {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -189,8 +190,8 @@ func formatStatus(status *admin.Status) string {
 	return text.String()
 }
 
-func formatSurvival(survival admin.Survival) string {
-	return "survives:     " + strings.Join(survival.ListLines(), "\n              ")
+func formatSurvival(assessment survival.Assessment) string {
+	return "survives:     " + strings.Join(assessment.ListLines(), "\n              ")
 }
 
 func writeOfflineReasons(text *strings.Builder, nodes []admin.NodeStatus) {

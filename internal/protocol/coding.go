@@ -13,6 +13,15 @@ func (b *CodingBounds) ComputeMaxRecodedDataCount(dataCount uint32) uint32 {
 	return max(dataCount, min(b.MaxDataCount, ComputeMinRewrittenDataCount(maxStripeBytes)))
 }
 
+// ResolveCoding returns the coding that a policy selects. It never has fewer parity fragments than the cluster's, which
+// may have risen since the policy's update. p may be nil.
+func (p *RecodePolicy) ResolveCoding(settings *Settings) (dataCount, parityCount uint32) {
+	if p.GetDataFragmentCount() == 0 {
+		return settings.DataFragmentCount, settings.ParityFragmentCount
+	}
+	return p.DataFragmentCount, max(p.ParityFragmentCount, settings.ParityFragmentCount)
+}
+
 // NewCodingBounds returns the bounds of one coding.
 func NewCodingBounds(dataCount, parityCount uint32) *CodingBounds {
 	return &CodingBounds{

@@ -377,6 +377,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Status overstated the tolerance, and missed a failing record of reads](status-overstates-tolerance.md)
 - [The status page showed wrong figures and conditions](status-page-wrong-figures.md)
 - [A server that only sent heartbeats counted as up](unreachable-server-counts-as-up.md)
+- [The verdict was healthy while calls failed, and an outage while they succeeded](verdict-trusts-any-leader.md)
 
 ## Storage disks and their index
 
@@ -426,6 +427,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Status overstated the survival of a rack that was changing its zone](rack-in-two-zones.md)
 - [A change of the replica count did not survive the loss of a zone](replica-count-passes-through-four.md)
 - [A restore undid a rack rule, and status did not notice](restore-undoes-rack-rule.md)
+- [Commands ended the survival of a zone, and status overstated it](survival-computed-twenty-times.md)
 
 ## Keys, grants and the audit log
 

@@ -310,7 +310,11 @@ func TestJointConfigurationToleratesWhatTheOutgoingVotersDo(t *testing.T) {
 		require.Equal(t, 2, status.Survival.MetadataMachineCount)
 
 		// In a status of that moment, the groups that still had three voters could hide this one's tolerance.
-		status.Details.Groups = []*protocol.GroupStatus{jointGroup}
+		for index, group := range status.Details.Groups {
+			if group.GroupId == jointGroup.GroupId {
+				status.Details.Groups[index] = jointGroup
+			}
+		}
 		status.Details.Map.Settings.IsChangingReplicaCount = true
 		status = admin.Summarize(status.Details)
 		require.Equal(t, 1, status.Survival.MetadataMachineCount)

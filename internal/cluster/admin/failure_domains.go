@@ -17,7 +17,7 @@ func (s *Status) listPlacementProblems(suspended suspendedWork) (problems []stri
 	if s.Redundancy.IsChangingReplicaCount {
 		problems = append(problems, s.Redundancy.describeReplicaChange())
 	}
-	unspread := s.Survival.describeUnspreadStripes()
+	unspread := s.Survival.DescribeUnspreadStripes()
 	if (unspread != "") && !suspended.spreading {
 		problems = append(problems, unspread)
 	}

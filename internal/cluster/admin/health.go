@@ -74,12 +74,7 @@ func (s *Status) ListProblems() (problems []string) {
 			problems = append(problems,
 				fmt.Sprintf("node %q sends no heartbeats, or does not answer at %s", node.Name, node.Address))
 		}
-		if node.MetadataDisk.IsFull() {
-			problems = append(problems, fmt.Sprintf("metadata server %q has a full disk", node.Name))
-		}
-		if node.IsReadLogFailing {
-			problems = append(problems, fmt.Sprintf("metadata server %q cannot write its record of reads", node.Name))
-		}
+		problems = append(problems, node.listMetadataProblems()...)
 		for _, disk := range node.Disks {
 			if disk.State == stateMissing {
 				problems = append(problems, fmt.Sprintf("disk %q of node %q is missing", disk.Path, node.Name))
@@ -121,6 +116,19 @@ func (s *Status) ListProblems() (problems []string) {
 		addCount("degraded stripes", s.DegradedStripeCount)
 	}
 	addCount("unreadable stripes", s.UnreadableStripeCount)
+	return problems
+}
+
+func (n NodeStatus) listMetadataProblems() (problems []string) {
+	addProblemIf := func(condition bool, description string) {
+		if condition {
+			problems = append(problems, fmt.Sprintf("metadata server %q %s", n.Name, description))
+		}
+	}
+	addProblemIf(n.MetadataDisk.IsFull(), "has a full disk")
+	addProblemIf(n.IsDiskHung, "has a hung disk")
+	addProblemIf(n.lacksWitnesses(), "has no answer from the witnesses")
+	addProblemIf(n.IsReadLogFailing, "cannot write its record of reads")
 	return problems
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -59,13 +60,13 @@ type Status struct {
 	// MissingMounts has an element for each file system without which a node was started.
 	MissingMounts []clustermap.MissingMount `json:"missing_mounts,omitempty"`
 
-	Redundancy  Redundancy  `json:"redundancy"`
-	Capacity    Capacity    `json:"capacity"`
-	Repair      Repair      `json:"repair"`
-	Reclamation Reclamation `json:"reclamation"`
-	Backup      Backup      `json:"backup"`
-	Witnesses   Witnesses   `json:"witnesses"`
-	Survival    Survival    `json:"survival"`
+	Redundancy  Redundancy          `json:"redundancy"`
+	Capacity    Capacity            `json:"capacity"`
+	Repair      Repair              `json:"repair"`
+	Reclamation Reclamation         `json:"reclamation"`
+	Backup      Backup              `json:"backup"`
+	Witnesses   Witnesses           `json:"witnesses"`
+	Survival    survival.Assessment `json:"survival"`
 	// Clients is nil if no client has reported recently.
 	Clients *ClientActivity `json:"clients,omitempty"`
 	Drains  []DrainProgress `json:"drains,omitempty"`
@@ -146,6 +147,12 @@ type NodeStatus struct {
 	MetadataDisk *MetadataDisk `json:"metadata_disk,omitempty"`
 	// IsReadLogFailing means that the metadata server cannot record reads, and refuses those of audited buckets.
 	IsReadLogFailing bool `json:"is_read_log_failing,omitempty"`
+	// IsDiskHung means that the metadata server's writes have not completed for survival.DiskHangTimeout.
+	IsDiskHung bool `json:"is_disk_hung,omitempty"`
+	// IsUnverified means that the metadata server counts only in unanimous decisions, until the witnesses answer it.
+	IsUnverified bool `json:"is_unverified,omitempty"`
+	// LacksGenerationLease means that the metadata server refuses clients, until the witnesses answer it.
+	LacksGenerationLease bool `json:"lacks_generation_lease,omitempty"`
 	// RecommendedSysctls has NAME=VALUE for each kernel setting that should change on the machine.
 	RecommendedSysctls []string `json:"recommended_sysctls,omitempty"`
 }
@@ -266,7 +273,9 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			ClockSkewMs: reported.ClockSkewMs, RecommendedSysctls: reported.RecommendedSysctls,
 			IsSlow: node.IsSlow, Version: reported.Version, MaintenanceEnd: maintenanceEnd,
 			MetadataDisk: newMetadataDisk(reported.MetadataSpace), IsReadLogFailing: reported.IsReadLogFailing,
-			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
+			IsDiskHung: survival.HasHungDisk(reported), IsUnverified: reported.IsUnverified,
+			LacksGenerationLease: reported.LacksGenerationLease,
+			ReplicaCount:         replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})
 	}
 	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int {
@@ -282,7 +291,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 	status.Clients = summarizeClients(details.History)
 	status.Witnesses = summarizeWitnesses(view, details)
 	status.Drains = status.listDrains(view)
-	status.Survival = status.summarizeSurvival(view)
+	status.Survival = survival.Observe(view, details).Assess()
 	status.Verdict = status.computeVerdict()
 	return status
 }

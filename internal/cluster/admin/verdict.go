@@ -103,11 +103,7 @@ func (s *Status) listOutages() (outages []string) {
 	if refusal != "" {
 		outages = append(outages, "Writes fail; "+refusal)
 	}
-	fullShardCount := s.countFullShards()
-	if fullShardCount > 0 {
-		outages = append(outages, fmt.Sprintf("Writes fail in %d of %d shards, whose metadata disks are full",
-			fullShardCount, s.ShardCount))
-	}
+	outages = append(outages, s.listShardOutages()...)
 	if s.UnreadableStripeCount > 0 {
 		outages = append(outages, s.describeUnreadable())
 	}
@@ -137,26 +133,6 @@ func (s *Status) describeUnreadable() string {
 		"versions; 'cpstore fsck --list-unreadable' lists the affected objects"
 }
 
-// countFullShards counts the shards with most of their replicas on full disks.
-func (s *Status) countFullShards() (shardCount int) {
-	isFullByNodeID := map[protocol.NodeID]bool{}
-	for _, node := range s.Nodes {
-		isFullByNodeID[node.ID] = node.MetadataDisk.IsFull()
-	}
-	for _, group := range s.Details.Map.Groups {
-		fullCount := 0
-		for _, replica := range group.Replicas {
-			if isFullByNodeID[replica.NodeID()] {
-				fullCount++
-			}
-		}
-		if (group.Id != protocol.ControlGroupID) && (fullCount > len(group.Replicas)/2) {
-			shardCount++
-		}
-	}
-	return shardCount
-}
-
 func (s *Status) listWarnings() (warnings []string) {
 	addWarningIf := func(condition bool, format string, arguments ...any) {
 		if condition {
@@ -184,6 +160,8 @@ func (s *Status) listWarnings() (warnings []string) {
 	addNodes("down", func(node NodeStatus) bool { return node.IsDown && node.MaintenanceEnd.IsZero() })
 	addNodes("too slow to lead", func(node NodeStatus) bool { return node.IsSlow })
 	addNodes("with a full metadata disk", func(node NodeStatus) bool { return node.MetadataDisk.IsFull() })
+	addNodes("with a hung metadata disk", func(node NodeStatus) bool { return node.IsDiskHung })
+	addNodes("without an answer from the witnesses", NodeStatus.lacksWitnesses)
 	addNodes("refusing reads of audited buckets, since audit_log_directory cannot be written",
 		func(node NodeStatus) bool { return node.IsReadLogFailing })
 	addNodes("with a wrong clock", func(node NodeStatus) bool { return node.DescribeClockSkew() != "" })

@@ -62,6 +62,11 @@ func mayBeHidden(view *clustermap.View, diskID protocol.DiskID) bool {
 	return disk.GetIsReturned() || (isFirstMount && view.IsProvisional(diskID))
 }
 
+// IsRestrictedDisk reports whether a disk counts toward the limit of CheckReturned.
+func IsRestrictedDisk(view *clustermap.View, diskID protocol.DiskID) bool {
+	return mayBeHidden(view, diskID)
+}
+
 func countHideableDisks(view *clustermap.View, diskIDs []protocol.DiskID) (count uint32) {
 	for _, diskID := range diskIDs {
 		if mayBeHidden(view, diskID) {

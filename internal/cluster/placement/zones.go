@@ -38,13 +38,17 @@ func (c Capacities) SumWithin(domainLimit int) (fragmentCount int) {
 	return fragmentCount
 }
 
+// CanSpread reports whether a stripe fits with at most parityCount fragments in each domain.
+func (c Capacities) CanSpread(dataCount, parityCount uint32) bool {
+	return c.SumWithin(int(parityCount)) >= int(dataCount+parityCount)
+}
+
 // CanSpreadOverZones reports whether each of nodes has a zone, and a stripe fits on them without being concentrated.
 func CanSpreadOverZones(nodes []*protocol.Node, rackLimit, dataCount, parityCount uint32) bool {
 	if slices.ContainsFunc(nodes, (*protocol.Node).LacksZone) {
 		return false
 	}
-	capacities := CountCapacities(nodes, rackLimit, (*protocol.Node).GetZone)
-	return capacities.SumWithin(int(parityCount)) >= int(dataCount+parityCount)
+	return CountCapacities(nodes, rackLimit, (*protocol.Node).GetZone).CanSpread(dataCount, parityCount)
 }
 
 // CountInZone returns how many of diskIDs are in zone.

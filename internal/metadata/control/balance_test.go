@@ -357,7 +357,9 @@ func TestDrainKeepsAMajorityOutsideMaintenance(t *testing.T) {
 			getRecord(d.Nodes, nodeID).MaintenanceEndUnixMs = math.MaxInt64
 		}
 	})
-	require.NoError(t, m.drainNode("metadata-05"))
+	// The drain leaves two racks, so it needs to be forced.
+	request := &protocol.DrainNodeRequest{Name: "metadata-05", IsForced: true}
+	require.NoError(t, m.commit(func(d *draft) error { return d.drainNode(request, newObservation()) }))
 	m.runUntilStable()
 	require.Equal(t, stateRemoved, m.Node(5).State)
 	for _, nodeID := range maintainedNodeIDs {

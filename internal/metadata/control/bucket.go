@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -205,21 +207,26 @@ func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
 }
 
 // updateBucket applies request, unless it is a retry. It also records one that changes no setting.
-func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
+// It reads observed only if request changes the re-coding.
+func (d *draft) updateBucket(request *protocol.UpdateBucketRequest, observed *observation, now time.Time) error {
 	first, err := d.findBucketChange(findBucket(d.Buckets, request.BucketId).GetName(), request.ChangeId)
 	if (first != nil) || (err != nil) {
 		return err
 	}
-	err = d.changeBucketSettings(request)
+	previous := findBucket(d.Buckets, request.BucketId)
+	err = d.changeBucketSettings(request, observed)
 	if err != nil {
 		return err
+	}
+	if request.Recoding != nil {
+		d.recordReplacedCodings(survival.ListConfiguredCodings(d.Settings, []*protocol.Bucket{previous}), now)
 	}
 	updated := findBucket(d.Buckets, request.BucketId)
 	d.recordBucketChange(updated, request.ChangeId, d.limitKnownEpoch(request.KnownEpoch))
 	return nil
 }
 
-func (d *draft) changeBucketSettings(request *protocol.UpdateBucketRequest) error {
+func (d *draft) changeBucketSettings(request *protocol.UpdateBucketRequest, observed *observation) error {
 	err := cmp.Or(request.Cors.Validate(), d.checkReadAuditSupport(request.GetAuditsReads()))
 	if err != nil {
 		return err
@@ -234,7 +241,9 @@ func (d *draft) changeBucketSettings(request *protocol.UpdateBucketRequest) erro
 	if err != nil {
 		return err
 	}
-	err = cmp.Or(updated.Lifecycle.Validate(updated.RetentionPolicy), d.changeRecodePolicy(updated, request.Recoding))
+	err = cmp.Or(
+		updated.Lifecycle.Validate(updated.RetentionPolicy), d.changeRecodePolicy(updated, request.Recoding, observed),
+	)
 	if err != nil {
 		return err
 	}

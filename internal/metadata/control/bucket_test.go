@@ -17,7 +17,7 @@ func TestDuplicateBucketUpdateDoesNotUndoLaterOne(t *testing.T) {
 		}
 	}
 	updateBucket := func(request *protocol.UpdateBucketRequest) error {
-		return f.commit(func(d *draft) error { return d.updateBucket(request) })
+		return f.commit(func(d *draft) error { return d.updateBucket(request, nil, changeTime) })
 	}
 	testutil.RequireCode(t, protocol.Code_BUCKET_NOT_FOUND, updateBucket(newRequest(true)))
 	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{1}}))

@@ -209,7 +209,7 @@ func TestDrainRequiresEnoughRemainingMachines(t *testing.T) {
 	f.register(colocated, newDisk("/a", 41), newDisk("/b", 42))
 
 	require.ErrorContains(t, f.drainNode("storage-2"), "would leave 2 usable storage machines")
-	require.ErrorContains(t, f.drainDisk(2), "2+1 coding requires 3")
+	require.ErrorContains(t, f.drainDisk(2), "2+1, which requires 3")
 	require.ErrorContains(t, f.drainNode("metadata-01"), "replica_count is 3")
 	testutil.RequireCode(t, protocol.Code_NOT_FOUND, f.drainNode("absent"))
 	testutil.RequireCode(t, protocol.Code_NOT_FOUND, f.drainDisk(99))

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -21,17 +20,15 @@ func (d *draft) drainNode(request *protocol.DrainNodeRequest, observed *observat
 	if err != nil {
 		return err
 	}
-	switch node.Role {
-	case protocol.Role_ROLE_STORAGE:
-		err = d.drainDisks(d.listDisks(node.Id), observed, request.IsForced)
-	case protocol.Role_ROLE_METADATA:
-		err = d.checkReplicaCapacity(node)
-		if (err == nil) && !request.IsForced {
-			err = d.checkReplicaZonesAfterDrain(node)
-		}
-	}
+	disks := d.listDisks(node.Id)
+	err = d.checkDrain(node, disks, observed, request.IsForced)
 	if err != nil {
 		return err
+	}
+	for _, disk := range disks {
+		if isInService(disk.State) {
+			d.setDrainState(disk, stateDraining)
+		}
 	}
 	node.State = stateDraining
 	node.DrainEpoch = d.Epoch
@@ -51,33 +48,12 @@ func (d *draft) drainDisk(request *protocol.DrainDiskRequest, observed *observat
 	if err != nil {
 		return err
 	}
-	err = d.drainDisks([]*protocol.Disk{disk}, observed, request.IsForced)
+	err = d.checkDrain(nil, []*protocol.Disk{disk}, observed, request.IsForced)
 	if err != nil {
 		return err
 	}
+	d.setDrainState(disk, stateDraining)
 	disk.IsReplaced = false
-	return nil
-}
-
-// drainDisks starts to drain those of disks that are in service, if the other disks can take their fragments.
-func (d *draft) drainDisks(disks []*protocol.Disk, observed *observation, isForced bool) error {
-	remaining := slices.DeleteFunc(slices.Clone(d.Disks), func(disk *protocol.Disk) bool {
-		return (disk.State != stateActive) || slices.Contains(disks, disk)
-	})
-	err := d.checkFailureDomains(remaining)
-	// The fragments of a lost disk need new locations whether or not it is drained.
-	hasActiveDisk := slices.ContainsFunc(disks, func(disk *protocol.Disk) bool { return disk.State == stateActive })
-	if (err == nil) && hasActiveDisk && !isForced {
-		err = cmp.Or(d.checkZonesAfterDrain(remaining), d.checkFreeSpace(remaining, observed))
-	}
-	if err != nil {
-		return err
-	}
-	for _, disk := range disks {
-		if isInService(disk.State) {
-			d.setDrainState(disk, stateDraining)
-		}
-	}
 	return nil
 }
 
@@ -183,21 +159,6 @@ func checkDrainEpoch(drainEpoch, knownEpoch uint64) error {
 	if (knownEpoch != 0) && (drainEpoch > knownEpoch) {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"another request started or cancelled this drain meanwhile")
-	}
-	return nil
-}
-
-func (d *draft) checkReplicaCapacity(drained *protocol.Node) error {
-	machines := map[string]bool{}
-	for _, node := range d.Nodes {
-		if node.Role == protocol.Role_ROLE_METADATA && node.State == stateActive && node != drained {
-			machines[node.Machine] = true
-		}
-	}
-	if len(machines) < int(d.Settings.ReplicaCount) {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"the drain would leave %d metadata machines, but replica_count is %d; add a metadata server first",
-			len(machines), d.Settings.ReplicaCount)
 	}
 	return nil
 }

@@ -67,7 +67,11 @@ type mapFixture struct {
 }
 
 func newMapFixture(t require.TestingT) *mapFixture {
-	return &mapFixture{t: t, View: clustermap.New(newTestGenesis(newTestSettings(4), "", "", ""))}
+	return newMapFixtureFrom(t, newTestGenesis(newTestSettings(4), "", "", ""))
+}
+
+func newMapFixtureFrom(t require.TestingT, genesis *protocol.ClusterMap) *mapFixture {
+	return &mapFixture{t: t, View: clustermap.New(genesis)}
 }
 
 // commit also checks that a refused change leaves the draft unchanged.

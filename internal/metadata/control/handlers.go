@@ -26,7 +26,15 @@ func (s *Service) registerHandlers() {
 		func(d *draft, request *protocol.CreateBucketRequest) error {
 			return d.createBucket(request, s.options.WallClock().UnixMilli())
 		})
-	handleChange(s, protocol.Method_UPDATE_BUCKET, rpc.AccessKey, (*draft).updateBucket)
+	collectReports := func(d *draft) *observation { return s.observer.collectReports(clustermap.New(d.base)) }
+	handleChange(s, protocol.Method_UPDATE_BUCKET, rpc.AccessKey,
+		func(d *draft, request *protocol.UpdateBucketRequest) error {
+			var observed *observation
+			if request.Recoding != nil {
+				observed = collectReports(d)
+			}
+			return d.updateBucket(request, observed, s.options.WallClock())
+		})
 	handleChange(s, protocol.Method_CREATE_KEY, rpc.AccessAdmin,
 		func(d *draft, request *protocol.CreateKeyRequest) error {
 			err := d.checkKeyRequestAge(request)
@@ -39,7 +47,6 @@ func (s *Service) registerHandlers() {
 		func(d *draft, request *protocol.RevokeKeyRequest) error {
 			return d.revokeKey(request.Id)
 		})
-	collectReports := func(d *draft) *observation { return s.observer.collectReports(clustermap.New(d.base)) }
 	handleChange(s, protocol.Method_DRAIN_NODE, rpc.AccessAdmin,
 		func(d *draft, request *protocol.DrainNodeRequest) error {
 			return d.drainNode(request, collectReports(d))

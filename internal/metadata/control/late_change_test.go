@@ -13,7 +13,7 @@ func TestRequestForCurrentValueRefusesLateChange(t *testing.T) {
 		"bucket": func(d *draft, value bool, known *protocol.ClusterMap) error {
 			return d.updateBucket(&protocol.UpdateBucketRequest{
 				BucketId: testBucketID, KnownEpoch: known.Epoch, IsRangeGuardDisabled: &value,
-			})
+			}, nil, changeTime)
 		},
 		"settings": func(d *draft, value bool, known *protocol.ClusterMap) error {
 			settings := known.Settings.CloneVT()
@@ -24,13 +24,14 @@ func TestRequestForCurrentValueRefusesLateChange(t *testing.T) {
 			name := getRecord(d.Nodes, d.Disks[0].NodeId).Name
 			if value {
 				request := &protocol.DrainNodeRequest{Name: name, KnownEpoch: known.Epoch, IsForced: true}
-				return d.drainNode(request, nil)
+				return d.drainNode(request, newObservation())
 			}
 			return d.cancelDrain(&protocol.CancelDrainRequest{NodeName: name, KnownEpoch: known.Epoch})
 		},
 		"disk": func(d *draft, value bool, known *protocol.ClusterMap) error {
 			if value {
-				return d.drainDisk(&protocol.DrainDiskRequest{DiskId: 1, KnownEpoch: known.Epoch, IsForced: true}, nil)
+				request := &protocol.DrainDiskRequest{DiskId: 1, KnownEpoch: known.Epoch, IsForced: true}
+				return d.drainDisk(request, newObservation())
 			}
 			return d.cancelDrain(&protocol.CancelDrainRequest{DiskId: 1, KnownEpoch: known.Epoch})
 		},
@@ -66,7 +67,8 @@ func TestBucketUpdateWaitsForDeletionInProgress(t *testing.T) {
 		return err
 	}))
 	err := f.commit(func(d *draft) error {
-		return d.updateBucket(&protocol.UpdateBucketRequest{BucketId: testBucketID, KnownEpoch: d.base.Epoch})
+		request := &protocol.UpdateBucketRequest{BucketId: testBucketID, KnownEpoch: d.base.Epoch}
+		return d.updateBucket(request, nil, changeTime)
 	})
 	require.Equal(t, protocol.Code_UNAVAILABLE, protocol.GetCode(err))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -139,12 +140,12 @@ func convertStripeCount(status *admin.Status, stripeCount uint64) float64 {
 	return float64(stripeCount)
 }
 
-// convertSurvival returns NaN if survival is nil.
-func convertSurvival(survival *admin.DomainSurvival) float64 {
-	if survival == nil {
+// convertSurvival returns NaN if domain is nil.
+func convertSurvival(domain *survival.Domain) float64 {
+	if domain == nil {
 		return math.NaN()
 	}
-	return convertFlag(survival.KeepsReads)
+	return convertFlag(domain.KeepsReads)
 }
 
 func convertFlag(isSet bool) float64 {

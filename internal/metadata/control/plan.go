@@ -6,14 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
 	// downTimeout is the silence after which a node is marked down.
 	downTimeout = 4 * time.Second
-	// diskHangTimeout is the duration from which the hang of a metadata server's disk counts as silence.
-	diskHangTimeout = 10 * time.Second
 	// reportLifetime is how long a heartbeat counts as evidence of a node's state.
 	reportLifetime = 2500 * time.Millisecond
 )
@@ -125,7 +124,7 @@ func (d *draft) isMostStorageSilent(observed *observation) bool {
 // updateNodeLiveness needs a heartbeat to mark a node up: a grace period is not evidence that it returned.
 func updateNodeLiveness(node *protocol.Node, observed nodeObservation, lostTimeout time.Duration) {
 	hangDuration := time.Duration(observed.heartbeat.GetDiskHangMs()) * time.Millisecond
-	if hangDuration >= diskHangTimeout {
+	if hangDuration >= survival.DiskHangTimeout {
 		observed = nodeObservation{silence: hangDuration}
 	}
 	switch {

@@ -1,8 +1,11 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -22,7 +25,9 @@ func (s *Service) authorizeRecoding(call *rpc.Call, request any) error {
 }
 
 // changeRecodePolicy applies update, which may be nil, to bucket, which is not yet part of the draft.
-func (d *draft) changeRecodePolicy(bucket *protocol.Bucket, update *protocol.RecodeUpdate) error {
+func (d *draft) changeRecodePolicy(
+	bucket *protocol.Bucket, update *protocol.RecodeUpdate, observed *observation,
+) error {
 	switch {
 	case update == nil:
 		return nil
@@ -40,38 +45,58 @@ func (d *draft) changeRecodePolicy(bucket *protocol.Bucket, update *protocol.Rec
 	if update.AfterMs != nil {
 		policy.AfterMs = *update.AfterMs
 	}
-	if update.DataFragmentCount == nil {
-		return nil
+	if update.DataFragmentCount != nil {
+		policy.DataFragmentCount = *update.DataFragmentCount
+		policy.ParityFragmentCount = update.GetParityFragmentCount()
+		err := d.checkCoding(policy.DataFragmentCount, policy.ParityFragmentCount)
+		if err != nil {
+			return err
+		}
 	}
-	policy.DataFragmentCount = *update.DataFragmentCount
-	policy.ParityFragmentCount = update.GetParityFragmentCount()
-	return d.checkCoding(policy.DataFragmentCount, policy.ParityFragmentCount)
+	return d.checkRecoding(bucket, observed)
 }
 
 // checkCoding requires the cluster's parity count, on which maintenance, drains and the rack rule rely.
 func (d *draft) checkCoding(dataCount, parityCount uint32) error {
 	fragmentCount := uint64(dataCount) + uint64(parityCount)
-	if fragmentCount == 0 {
-		return nil
-	}
 	hasTooFew := (dataCount == 0) || (parityCount < d.Settings.ParityFragmentCount)
-	if hasTooFew || (fragmentCount > protocol.MaxStripeFragments) {
+	if (fragmentCount > 0) && (hasTooFew || (fragmentCount > protocol.MaxStripeFragments)) {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"the coding is %d+%d, expected at least 1 data fragment, at least the cluster's %d parity fragments, "+
 				"and at most %d together",
 			dataCount, parityCount, d.Settings.ParityFragmentCount, protocol.MaxStripeFragments)
 	}
-	maxDataCount := d.Settings.ComputeStoredBounds().ComputeMaxRecodedDataCount(dataCount)
-	fragmentCount = uint64(maxDataCount + parityCount)
+	return nil
+}
+
+// checkRecoding refuses a new coding of bucket that cannot be placed, or that lowers what the cluster survives.
+func (d *draft) checkRecoding(bucket *protocol.Bucket, observed *observation) error {
+	isInBucket := func(coding survival.Coding) bool { return coding.BucketName == bucket.Name }
+	listCodings := func(bucket *protocol.Bucket) []survival.Coding {
+		codings := survival.ListConfiguredCodings(d.Settings, []*protocol.Bucket{bucket})
+		return slices.DeleteFunc(codings, func(coding survival.Coding) bool { return !isInBucket(coding) })
+	}
+	codings := listCodings(bucket)
+	if slices.Equal(codings, listCodings(findBucket(d.Buckets, bucket.Id))) {
+		return nil
+	}
+	coding := codings[0]
+	fragmentCount := coding.CountFragments()
 	if fragmentCount > protocol.MaxStripeFragments {
-		return newRefusal("large stripes would be re-coded as %d+%d, expected at most %d fragments together",
-			maxDataCount, parityCount, protocol.MaxStripeFragments)
+		return newRefusal("%s, expected at most %d fragments together", coding.Describe(), protocol.MaxStripeFragments)
 	}
 	_, err := placement.NewFallbackPicker(clustermap.New(d.base)).Pick(int(fragmentCount), nil, nil)
 	if err != nil {
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-			"the coding %d+%d needs %d storage machines with free space that obey the placement rule: %v",
-			dataCount, parityCount, fragmentCount, err)
+		return newRefusal("%s, which needs %d storage machines with free space that obey the placement rule: %v",
+			coding.Describe(), fragmentCount, err)
 	}
-	return d.checkRecodingZones(dataCount, parityCount)
+	before := d.getLayout(d.Settings, observed)
+	before.configuredCodings = slices.DeleteFunc(before.configuredCodings, isInBucket)
+	after := before
+	after.configuredCodings = slices.Concat(before.configuredCodings, codings)
+	regression := d.findRegression(before, after, observed)
+	if regression != "" {
+		return newRefusal("%s; choose another coding, or add storage servers first", regression)
+	}
+	return nil
 }

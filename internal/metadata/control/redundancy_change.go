@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -34,6 +35,7 @@ func (d *draft) changeSettings(request *protocol.UpdateSettingsRequest, observed
 		d.Settings = previous
 		return err
 	}
+	d.recordReplacedCodings(survival.ListConfiguredCodings(previous, d.Buckets), now)
 	if previous.ReplicaCount != d.Settings.ReplicaCount {
 		d.Settings.IsChangingReplicaCount = true
 	}
@@ -53,6 +55,23 @@ func (d *draft) startGracePeriod(previous *protocol.Settings, now time.Time) {
 		Bounds: bounds, GraceEndUnixMs: now.Add(gracePeriod).UnixMilli(),
 		HistoricMinParityCount: min(historicCount, bounds.MinParityCount),
 		MayOmitCodings:         previous.StoredCodings.HasUnknownCodings(),
+	}
+}
+
+// recordReplacedCodings adds to the stored bounds those of previous that are no longer configured, since their stripes
+// stay. A census removes them again. It skips a coding that fits wherever the cluster's does.
+func (d *draft) recordReplacedCodings(previous []survival.Coding, now time.Time) {
+	isConfigured := map[survival.Coding]bool{}
+	for _, coding := range survival.ListConfiguredCodings(d.Settings, d.Buckets) {
+		isConfigured[coding] = true
+	}
+	for _, coding := range previous {
+		isWider := coding.CountFragments() > d.Settings.DataFragmentCount+d.Settings.ParityFragmentCount
+		hasLessParity := coding.ParityCount < d.Settings.ParityFragmentCount
+		if (isWider || hasLessParity) && !isConfigured[coding] {
+			d.startGracePeriod(d.Settings, now)
+			d.Settings.StoredCodings.Bounds.MergeBounds(protocol.NewCodingBounds(coding.DataCount, coding.ParityCount))
+		}
 	}
 }
 

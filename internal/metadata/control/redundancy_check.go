@@ -5,10 +5,10 @@ package control
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -47,16 +47,30 @@ func (d *draft) checkRedundancyChange(previous *protocol.Settings, observed *obs
 	if !isForced {
 		err = d.checkMaintainedServers(previous)
 	}
+	before := d.getLayout(previous, observed)
+	after := before
+	after.settings = updated
+	after.configuredCodings = survival.ListConfiguredCodings(updated, d.Buckets)
 	if (err == nil) && changesStripes {
-		err = cmp.Or(d.checkRackLabels(previous), d.checkStripeWidths(previous))
+		err = cmp.Or(d.checkRackLabels(previous), d.checkStripeWidths(previous, after, observed))
+	}
+	if (err == nil) && changesStripes && updated.RecodesAllBuckets {
+		after.requiredBytes = max(after.requiredBytes, d.estimateRecodedBytes(observed))
 	}
 	if (err == nil) && changesStripes && !isForced {
-		err = cmp.Or(d.checkZoneRuleIsKept(), d.checkRecodedStripesSpread(), d.checkStorageSpace(previous, observed))
+		err = d.checkStorageSpace(previous, after, observed)
 	}
 	if (err == nil) && changesReplicas {
 		err = d.checkReplicaCount(previous.ReplicaCount, observed, isForced)
 	}
-	return err
+	if (err != nil) || isForced {
+		return err
+	}
+	regression := d.findRegression(before, after, observed)
+	if regression != "" {
+		return newRefusal("after the change, %s; choose other settings, add servers first, or use --force", regression)
+	}
+	return nil
 }
 
 // checkMaintainedServers refuses a change that voids the check with which a present maintenance has started.
@@ -72,10 +86,6 @@ func (d *draft) checkMaintainedServers(previous *protocol.Settings) error {
 			"end the maintenance first, or use --force", node.Name)
 	}
 	return nil
-}
-
-func (d *draft) listActiveDisks() []*protocol.Disk {
-	return slices.DeleteFunc(slices.Clone(d.Disks), func(disk *protocol.Disk) bool { return disk.State != stateActive })
 }
 
 // checkRackLabels refuses a first rack rule while only some storage servers have a rack. The others would each count
@@ -100,9 +110,9 @@ func (d *draft) checkRackLabels(previous *protocol.Settings) error {
 
 // checkStripeWidths requires disks for new stripes, and for the stored ones if the change asks more of them. So a
 // cluster that has lost machines can take a narrower coding.
-func (d *draft) checkStripeWidths(previous *protocol.Settings) error {
+func (d *draft) checkStripeWidths(previous *protocol.Settings, after layout, observed *observation) error {
 	settings := d.Settings
-	machineCount := d.countPlaceableFragments(d.listActiveDisks())
+	machineCount := d.project(after.omitLost(), observed).CountPlaceableFragments()
 	parityCount := settings.ParityFragmentCount
 	advice := "; add storage servers"
 	if settings.MaxFragmentsPerRack > 0 {
@@ -127,72 +137,36 @@ func (d *draft) checkStripeWidths(previous *protocol.Settings) error {
 		err = cmp.Or(err, checkWidth(stored.MaxFragmentCount, "a stored stripe of an earlier coding"))
 	}
 	startsRecoding := settings.RecodesAllBuckets && !previous.RecodesAllBuckets
-	if !hasMoreParity && !isTighter && !startsRecoding {
+	// A higher k allows larger stripes, whose re-coding may then need more fragments.
+	hasMoreData := stored.MaxDataCount > previous.ComputeStoredBounds().MaxDataCount
+	if !hasMoreParity && !hasMoreData && !isTighter && !startsRecoding {
 		return err
 	}
 	keptDataCount := stored.ComputeMaxRecodedDataCount(settings.DataFragmentCount)
 	err = cmp.Or(err,
 		checkWidth(keptDataCount+parityCount, "a large stripe of an earlier coding, with the new parity count,"))
-	for _, bucket := range d.Buckets {
-		policy := bucket.RecodePolicy
-		if (err == nil) && (policy != nil) && !bucket.IsDeleted {
-			dataCount := stored.ComputeMaxRecodedDataCount(policy.DataFragmentCount)
-			fragmentCount := dataCount + max(policy.ParityFragmentCount, parityCount)
-			err = checkWidth(fragmentCount, "the coding of bucket "+bucket.Name)
+	for _, coding := range after.configuredCodings {
+		if coding.BucketName != "" {
+			err = cmp.Or(err, checkWidth(coding.CountFragments(), "the coding of bucket "+coding.BucketName))
 		}
 	}
 	return err
 }
 
-func (d *draft) checkZoneRuleIsKept() error {
-	settings := d.Settings
-	if (settings.ZoneEpoch != 0) && !d.canSpreadOver(d.listDisksInService()) {
-		return newRefusal("%d+%d stripes would not fit with at most %d fragments in each zone, so the cluster would "+
-			"not survive the loss of one; choose more parity, or use --force",
-			settings.DataFragmentCount, settings.ParityFragmentCount, settings.ParityFragmentCount)
-	}
-	return nil
-}
-
-// checkRecodedStripesSpread refuses a re-coding of all buckets that leaves stripes concentrated, although new ones
-// survive the loss of a zone.
-func (d *draft) checkRecodedStripesSpread() error {
-	settings := d.Settings
-	if !settings.RecodesAllBuckets || !d.canSpreadOver(d.listDisksInService()) {
+// checkStorageSpace estimates whether the stored data fits after the moves and the re-coding that the change starts.
+func (d *draft) checkStorageSpace(previous *protocol.Settings, after layout, observed *observation) error {
+	switch {
+	case isRackRuleTighter(previous, d.Settings):
+	case d.Settings.RecodesAllBuckets:
+		after.requiredBytes = d.estimateRecodedBytes(observed)
+	default:
 		return nil
 	}
-	obstacle := d.describeZoneObstacle(settings.DataFragmentCount, settings.ParityFragmentCount)
-	if obstacle != "" {
-		return newRefusal("%s, or use --force", obstacle)
-	}
-	for _, bucket := range d.Buckets {
-		policy := bucket.RecodePolicy
-		if (policy.GetDataFragmentCount() == 0) || bucket.IsDeleted {
-			continue
-		}
-		parityCount := max(policy.ParityFragmentCount, settings.ParityFragmentCount)
-		obstacle = d.describeZoneObstacle(policy.DataFragmentCount, parityCount)
-		if obstacle != "" {
-			return newRefusal("bucket %q has its own coding: %s, or use --force", bucket.Name, obstacle)
-		}
-	}
-	return nil
-}
-
-// checkStorageSpace estimates whether the stored data fits after the moves and the re-coding that the change starts.
-func (d *draft) checkStorageSpace(previous *protocol.Settings, observed *observation) error {
-	var requiredBytes uint64
-	if isRackRuleTighter(previous, d.Settings) {
-		requiredBytes = d.sumStoredBytes(observed)
-	}
-	if d.Settings.RecodesAllBuckets {
-		requiredBytes = max(requiredBytes, d.estimateRecodedBytes(observed))
-	}
-	usableBytes := d.computeUsableBytes(d.listActiveDisks(), requiredBytes, observed)
-	if usableBytes < requiredBytes {
+	usableBytes := d.project(after.omitLost(), observed).ComputeUsableBytes()
+	if usableBytes < after.requiredBytes {
 		return newRefusal("the stored data would need about %s, but distinct machines and racks have space for %s; "+
 			"add storage or delete objects first, or use --force",
-			humanize.IBytes(requiredBytes), humanize.IBytes(usableBytes))
+			humanize.IBytes(after.requiredBytes), humanize.IBytes(usableBytes))
 	}
 	return nil
 }

@@ -96,8 +96,8 @@ func TestRecodingThatLeavesStripesConcentratedIsRefused(t *testing.T) {
 			settings.RecodesAllBuckets = true
 		})
 	}
-	require.Regexp(t, `re-coded as 6\+2, .*; choose the coding 6\+3`, startRecoding(4, 2))
-	require.Regexp(t, `bucket "archive" .*; choose the coding 10\+5`, startRecoding(6, 3))
+	require.Regexp(t, `re-coded as 6\+2, .*; the coding 6\+3 would fit`, startRecoding(4, 2))
+	require.Regexp(t, `bucket "archive" .*; the coding 10\+5 would fit`, startRecoding(6, 3))
 	f.changeDraft(func(d *draft) { d.Buckets[0].RecodePolicy = nil })
 	require.NoError(t, startRecoding(8, 4))
 	require.NoError(t, startRecoding(6, 3))
@@ -107,10 +107,38 @@ func TestRecodingThatLeavesStripesConcentratedIsRefused(t *testing.T) {
 		settings.RecodesAllBuckets = false
 	}))
 	f.changeDraft((*draft).updateZoneEpoch)
-	d := newDraft(f.Delta(0))
-	require.ErrorContains(t, d.checkCoding(4, 2), "choose the coding 6+3")
-	require.ErrorContains(t, d.checkCoding(1, 10), "needs 16 storage machines")
-	require.NoError(t, d.checkCoding(4, 3))
+	require.ErrorContains(t, f.setBucketCoding(4, 2), "the coding 6+3 would fit")
+	require.ErrorContains(t, f.setBucketCoding(0, 0), "the coding 6+3 would fit")
+	require.ErrorContains(t, f.setBucketCoding(1, 10), "needs 16 storage machines")
+	require.NoError(t, f.setBucketCoding(4, 3))
+}
+
+// setBucketCoding updates the bucket with ID 1. 0+0 selects the cluster's coding.
+func (f *mapFixture) setBucketCoding(dataCount, parityCount uint32) error {
+	update := &protocol.RecodeUpdate{DataFragmentCount: &dataCount, ParityFragmentCount: &parityCount}
+	return f.updateRecoding(update, newObservation())
+}
+
+func (f *mapFixture) updateRecoding(update *protocol.RecodeUpdate, observed *observation) error {
+	request := &protocol.UpdateBucketRequest{BucketId: 1, KnownEpoch: f.Epoch(), Recoding: update}
+	return f.commit(func(d *draft) error { return d.updateBucket(request, observed, changeTime) })
+}
+
+func TestRackLimitRespectsABucketsEarlierCoding(t *testing.T) {
+	f := newMapFixture(t)
+	f.addStorageNodes(12)
+	f.changeDraft(func(d *draft) {
+		setCoding(4, 2)(d.Settings)
+		d.Settings.MaxFragmentsPerRack = 3
+		for _, node := range d.Nodes {
+			node.Rack = []string{"a", "b", "c", "d"}[node.Id%4]
+		}
+		d.Buckets = append(d.Buckets, &protocol.Bucket{Id: 1, Name: "archive"})
+	})
+	require.NoError(t, f.setBucketCoding(8, 2))
+	require.NoError(t, f.updateRecoding(&protocol.RecodeUpdate{StopsRecoding: true}, newObservation()))
+	err := f.changeSettings(newObservation(), func(s *protocol.Settings) { s.MaxFragmentsPerRack = 2 })
+	require.ErrorContains(t, err, "a stored stripe of an earlier coding needs 10 storage machines")
 }
 
 func TestStoredBoundsNarrowOnlyAfterEveryCensusBehindTheFence(t *testing.T) {
@@ -130,7 +158,8 @@ func TestStoredBoundsNarrowOnlyAfterEveryCensusBehindTheFence(t *testing.T) {
 	shardCount := f.Settings().ShardCount
 	reportCensuses(shardCount, 0)
 	require.EqualValues(t, 2, f.Settings().GetMinAcceptedParityCount())
-	require.ErrorContains(t, newDraft(f.Delta(0)).checkFailureDomains(f.Disks()[:5]), "may have 6 fragments")
+	d := newDraft(f.Delta(0))
+	require.ErrorContains(t, d.checkDrain(nil, d.Disks[5:], observed, true), "may be 4+2, which requires 6")
 
 	observed.clusterTime = changeTime.Add(graceStageTimeouts * f.Settings().StageTimeout())
 	advanceChange()

@@ -26,7 +26,7 @@ func TestInvalidRetentionChangesNothing(t *testing.T) {
 	tooLong := &protocol.UpdateBucketRequest{BucketId: 1, RetentionMs: new(uint64(protocol.MaxRetentionMs + 1))}
 	unknown := &protocol.UpdateBucketRequest{BucketId: 1, Versioning: new(protocol.Versioning(9))}
 	d := newDraftWithPolicy(nil)
-	testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, d.updateBucket(tooLong))
-	testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, d.updateBucket(unknown))
+	testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, d.updateBucket(tooLong, nil, changeTime))
+	testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, d.updateBucket(unknown, nil, changeTime))
 	require.Nil(t, d.computeDelta())
 }

@@ -4,12 +4,16 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
+
+// indirectPollDelay leaves most of a poll's time to a peer, and spares it the polls of servers that answer.
+const indirectPollDelay = 200 * time.Millisecond
 
 func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty) (rpc.Message, error) {
 	view, observed, err := s.pollCluster(ctx)
@@ -35,7 +39,7 @@ func (s *Service) pollCluster(ctx context.Context) (*clustermap.View, *observati
 		return nil, nil, err
 	}
 	upNodes := slices.DeleteFunc(slices.Clone(view.Nodes()), (*protocol.Node).GetIsDown)
-	results := s.pollServers(ctx, upNodes)
+	results := s.pollServers(ctx, view, upNodes)
 	view, term, err := s.getLeaderView()
 	if err != nil {
 		return nil, nil, err
@@ -50,27 +54,89 @@ func (s *Service) pollCluster(ctx context.Context) (*clustermap.View, *observati
 	return view, observed, nil
 }
 
-// pollServers also asks the peer of each storage server that only a peer's probe has reached.
-func (s *Service) pollServers(ctx context.Context, nodes []*protocol.Node) map[protocol.NodeID]admin.PollResult {
+// pollServers also asks a peer for each server that this one may have no link to.
+func (s *Service) pollServers(
+	ctx context.Context, view *clustermap.View, nodes []*protocol.Node,
+) map[protocol.NodeID]admin.PollResult {
 	ctx, cancel := context.WithTimeout(ctx, peerProbeDelay)
 	defer cancel()
 	pool := s.options.Router.Pool()
-	peerResponses := make([]*protocol.ProbeServerResponse, len(nodes))
+	status, _ := s.options.Host.GetStatus(protocol.ControlGroupID)
+	forwarders := listProbePeers(view, pool, status.LeaderNodeID)
+	results := map[protocol.NodeID]admin.PollResult{}
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for index, node := range nodes {
-		peerAddress := s.observer.getProbePeer(node.Id)
-		if peerAddress != "" {
-			calls.Go(func() { peerResponses[index] = probeThroughPeer(ctx, pool, peerAddress, node) })
+	for _, node := range nodes {
+		if (node.Role == protocol.Role_ROLE_GATEWAY) || (node.State == stateRemoved) {
+			continue
 		}
+		calls.Go(func() {
+			result := pollWithFallbacks(ctx, pool, node, s.listIndirectPolls(node, forwarders))
+			mutex.Lock()
+			defer mutex.Unlock()
+			results[node.Id] = result
+		})
 	}
-	results := admin.PollServers(ctx, pool, nodes)
 	calls.Wait()
-	for index, response := range peerResponses {
-		if response.GetResult() == probeAnswered {
-			results[nodes[index].Id] = admin.PollResult{Heartbeat: response.Heartbeat, HasAnswered: true}
+	return results
+}
+
+// poll asks one server for its heartbeat.
+type poll func(context.Context) admin.PollResult
+
+// listIndirectPolls returns the peer's probe for a storage server that only this has reached, and tunnels through
+// forwarders for a metadata server whose heartbeats arrive.
+func (s *Service) listIndirectPolls(node *protocol.Node, forwarders []string) (polls []poll) {
+	pool := s.options.Router.Pool()
+	peerAddress := s.observer.getProbePeer(node.Id)
+	if peerAddress != "" {
+		return []poll{func(ctx context.Context) admin.PollResult {
+			response := probeThroughPeer(ctx, pool, peerAddress, node)
+			return admin.PollResult{Heartbeat: response.Heartbeat, HasAnswered: response.Result == probeAnswered}
+		}}
+	}
+	if (node.Role != protocol.Role_ROLE_METADATA) || !s.observer.hasRecentHeartbeat(node.Id) {
+		return nil
+	}
+	for _, forwarder := range forwarders {
+		if forwarder != node.Address {
+			target := &protocol.Node{Id: node.Id, Address: rpc.JoinTunnelAddress(node.Address, forwarder)}
+			polls = append(polls, func(ctx context.Context) admin.PollResult {
+				return admin.PollServer(ctx, pool, target)
+			})
 		}
 	}
-	return results
+	return polls
+}
+
+// pollWithFallbacks returns the first answer. It starts fallbacks once the direct poll has failed, or has taken
+// indirectPollDelay.
+func pollWithFallbacks(ctx context.Context, pool *rpc.Pool, node *protocol.Node, fallbacks []poll) admin.PollResult {
+	if len(fallbacks) == 0 {
+		return admin.PollServer(ctx, pool, node)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan admin.PollResult, 1+len(fallbacks))
+	go func() { results <- admin.PollServer(ctx, pool, node) }()
+	select {
+	case direct := <-results:
+		if direct.HasAnswered {
+			return direct
+		}
+		results <- direct
+	case <-time.After(indirectPollDelay):
+	}
+	for _, fallback := range fallbacks {
+		go func() { results <- fallback(ctx) }()
+	}
+	for range cap(results) {
+		result := <-results
+		if result.HasAnswered {
+			return result
+		}
+	}
+	return admin.PollResult{}
 }
 
 func buildStatus(view *clustermap.View, observed *observation) *protocol.ClusterStatus {

@@ -1,10 +1,13 @@
 package control
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -67,14 +70,16 @@ func TestMaintenanceIsRefusedWithoutAQuorumOfWitnesses(t *testing.T) {
 	f.plan(f.observeNodes(0))
 	f.changeDraft(func(d *draft) {
 		d.finishWitnessChange(d.getWitnessGroup().Epoch, false)
+		// Without fragments, only the witnesses decide.
+		for _, disk := range d.Disks {
+			disk.State = stateRemoved
+		}
 		checkStopping := func(memberCount int) error {
-			isStopping := map[protocol.NodeID]bool{}
-			isRemaining := map[protocol.NodeID]bool{}
-			for index, nodeID := range d.getWitnessGroup().NodeIds {
-				isStopping[nodeID] = index < memberCount
-				isRemaining[nodeID] = index >= memberCount
-			}
-			return d.checkWitnessesDuring(isStopping, isRemaining)
+			view := clustermap.New(d.CloneVT())
+			stoppingIDs := d.getWitnessGroup().NodeIds[:memberCount]
+			isStopping := func(node *protocol.Node) bool { return slices.Contains(stoppingIDs, node.Id) }
+			isAbsent := func(*protocol.Node) bool { return false }
+			return survival.Observe(view, buildStatus(view, f.observeNodes(0))).CheckStop(isStopping, isAbsent)
 		}
 		toleratedCount := int(d.Settings.ParityFragmentCount) + 1
 		require.NoError(t, checkStopping(toleratedCount))

@@ -45,9 +45,10 @@ func TestZonesEnterTheMapWithRevision4(t *testing.T) {
 func TestZoneRuleRefusesAWideCodingAndAServerWithoutAZone(t *testing.T) {
 	f, observed := newZonedFixture(t)
 	f.plan(observed)
+	f.changeDraft(func(d *draft) { d.Buckets = append(d.Buckets, &protocol.Bucket{Id: 1, Name: "archive"}) })
+	require.NoError(t, f.setBucketCoding(6, 3))
+	require.ErrorContains(t, f.setBucketCoding(8, 3), "would not survive")
 	f.changeDraft(func(d *draft) {
-		require.NoError(t, d.checkCoding(6, 3))
-		require.ErrorContains(t, d.checkCoding(8, 3), "would not survive")
 		node := &protocol.Node{Name: "added", Address: "added:1", Role: protocol.Role_ROLE_STORAGE}
 		node.Revision = protocol.LatestRevision
 		_, err := d.registerNode(&protocol.RegisterNodeRequest{Node: node, StartId: 1})
