@@ -1308,6 +1308,8 @@ func (c *Client) HasListedKey(
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
 // Success means that the manifest lists exactly the directory's entries, and that each file is stored.
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
+// If that call had begun to commit invisible files, it publishes their state, and then compares the directory with it.
+// With Until and the marker of that call, a difference is only a warning.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.

@@ -5,12 +5,14 @@ package client_test
 import (
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -55,5 +57,25 @@ func TestKnownIssuePublishUntilCommitsAStalledCopy(t *testing.T) {
 		p.done.Wait()
 		require.NoError(t, p.err)
 		testutil.RequireKnownIssue(t, len(p.run.Manifest.Files) == 2, "the run lacks the copy's last file")
+	})
+}
+
+// Of the verified state, only the visible files remain.
+func TestKnownIssueAbortOfAnInterruptedCommitBlocksThePrefix(t *testing.T) {
+	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", admin.Grant{Bucket: writeOnceBucket, CanCreate: true})
+		killed := i.killAtEachRequest()
+		p := killed[slices.IndexFunc(killed, func(p *interruptedPublish) bool {
+			_, err := f.store.Stat(f.ctx, i.bucket, p.prefix+"/reads")
+			return err == nil
+		})]
+		info := client.RunUploadInfo{Bucket: i.bucket, Prefix: p.prefix + "/", Owner: i.accessKey}
+		require.NoError(t, f.store.AbortRunUpload(f.ctx, info))
+		rewriteFiles(t, p.directory, generateSpreadRun(true))
+		store, _ := i.newPublisherClient("retry")
+		_, err := store.Publish(f.ctx, p.directory, i.bucket, p.prefix, client.PublishOptions{})
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		_, err = f.store.Stat(f.ctx, i.bucket, p.prefix+"/manifest.json")
+		testutil.RequireKnownIssue(t, errors.Is(err, client.ErrNotFound), "the prefix can hold no run")
 	})
 }

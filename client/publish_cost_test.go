@@ -129,7 +129,8 @@ func TestMarkerInterruptsTheListingsOfAllShards(t *testing.T) {
 		time.Sleep(publishRoundTrip / 4)
 		writeMarker(t, directory)
 		f.requirePublished(p, bucket, directory)
-		require.Zero(t, countRequests(recorder.takeRequests(), "RenewRunUpload"), "LoadAllMembers has begun")
+		require.Equal(t, 1, countRequests(recorder.takeRequests(), "RenewRunUpload"),
+			"only the commit record, unless LoadAllMembers has begun")
 	})
 }
 

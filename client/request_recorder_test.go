@@ -35,15 +35,22 @@ type requestRecorder struct {
 	fixture  *fixture
 	mutex    sync.Mutex
 	requests []sentRequest
+	// beforeRequest, if set, receives the number of recorded requests before each is sent.
+	beforeRequest func(requestCount int)
 }
 
 // newRecordedClient returns a client on the host name, with an access key that has grant.
 func (f *fixture) newRecordedClient(name string, grant admin.Grant) (*client.Client, *requestRecorder) {
 	key, err := admin.CreateKey(f.ctx, f.NewRouter("admin"), name, false, []admin.Grant{grant})
 	require.NoError(f.t, err)
-	recorder := &requestRecorder{fixture: f}
 	config := f.NewClientConfig(name)
 	config.AccessKey, config.SecretKey = key.ID, key.Secret
+	return f.recordRequests(config)
+}
+
+// recordRequests returns a client with config.
+func (f *fixture) recordRequests(config client.Config) (*client.Client, *requestRecorder) {
+	recorder := &requestRecorder{fixture: f}
 	dial := config.Dial
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dial(ctx, address)
@@ -72,6 +79,9 @@ func (r *requestRecorder) addRequest(method protocol.Method, message []byte) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.beforeRequest != nil {
+		r.beforeRequest(len(r.requests))
+	}
 	r.requests = append(r.requests, sentRequest{name: name, sentAt: time.Now()})
 }
 

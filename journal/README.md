@@ -110,6 +110,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The cost of a row in a batch](batch-row-cost.md)
 - [The round trips of a removal, and the CPU time of a run's rows](removal-and-row-cost.md)
 - [The round trips, log entries and memory of a publish](publish-round-trips.md)
+- [Commit records](commit-records.md)
 - [Following the bottleneck of a run](run-speed.md)
 - [What a download costs, and a fragment on its server](download-cost.md)
 - [Manifests of 10 million files](manifests.md)

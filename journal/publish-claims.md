@@ -30,7 +30,7 @@ The change is within the noise of a heavily loaded machine with a local cluster.
 | 10,000 files in 100 directories | 1,573 (1,382–1,791) | 1,477 (1,300–1,901) |
 | 10,000 files in 10,000 directories | 1,470 (1,201–1,729) | 1,557 (1,087–1,994) |
 
-**Limits.** A publisher that stalls for the timeout loses its claim, and does not stop. Clients of v0.4.0 claim only in write-once buckets.
+**Limits.** A publisher that stalls for the timeout loses its claim, and does not stop; [a later fix](bugs/stalled-publisher-fails-both.md) lets one of the two succeed. Clients of v0.4.0 claim only in write-once buckets.
 Until revision 4, every claim lasts for `stage_timeout`, and so does the intent of a v0.4.0 client afterwards. Without a change time, as on Windows and macOS, equal paths, sizes and modification times may share a claim.
 
 **Reporting the wait.** It was at first only logged, and `cpstore publish` has no logger, so a tester, a model, saw it hang without output.

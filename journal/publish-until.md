@@ -35,7 +35,7 @@ Two equal scans enclose every read of the last pass, so at some moment the direc
 A `StagePack` passes the abort fence, and its duplicate finds the pack accepted or dead, so it binds no span twice. Closing deletes the row in `U`, and a later run upload has another ID, so no commit finds a member that ticks are releasing.
 A recovery closes every run upload, since a lost entry may have released a member's fragments.
 
-**What remains.** The files of a run are in many shards, so their commit is not atomic. If the publisher dies within it, and a committed file then changes before the next try, a create grant cannot replace that file.
+**What remains.** The files of a run are in many shards, so their commit is not atomic. If the publisher dies within it, and a committed file then changes before the next try, a create grant cannot replace that file. [Commit records](commit-records.md) later solved that.
 
 ## At 1,000 servers, with one down
 

@@ -75,7 +75,11 @@ func (s *Server) handleListMembers(
 		response, err = s.listMemberPages(ctx, call, request, unreadableDisks)
 	} else {
 		err = s.runShardListing(ctx, call, s.scans.batches, request.ShardId, func(machine *shard.Shard) (err error) {
-			response, err = machine.ListMembers(s.host.DB(), request, call.KeyID(), unreadableDisks)
+			if request.RecordChunkIndex != nil {
+				response, err = machine.ReadCommitRecord(s.host.DB(), request, call.KeyID())
+			} else {
+				response, err = machine.ListMembers(s.host.DB(), request, call.KeyID(), unreadableDisks)
+			}
 			return err
 		})
 	}
@@ -85,7 +89,7 @@ func (s *Server) handleListMembers(
 	view := s.options.Router.View()
 	response.MayDelete = s.authorizePrefixDeletion(view, call.KeyID(), request.BucketId, request.Prefix) == nil
 	hasMembers := func(page *protocol.MemberPage) bool { return len(page.Members) > 0 }
-	if (len(response.Members) > 0) || slices.ContainsFunc(response.Pages, hasMembers) {
+	if (len(response.Members)+len(response.RecordChunk) > 0) || slices.ContainsFunc(response.Pages, hasMembers) {
 		err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
 	}
 	return response, err

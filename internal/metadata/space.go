@@ -85,6 +85,8 @@ func (g *spaceGuard) mayUseReserve(request *protocol.ProposeRequest) bool {
 		*protocol.Command_FinishPart, *protocol.Command_SetTags, *protocol.Command_Undelete,
 		*protocol.Command_OpenIntent, *protocol.Command_RenewVersion:
 		return false
+	case *protocol.Command_RenewRunUpload:
+		return command.GetRenewRunUpload().GetRecordChunk() == nil
 	case *protocol.Command_Delete, *protocol.Command_DeleteVersion, *protocol.Command_ResolveWrite:
 		return !g.host.GetSpace().IsSlackLow || !g.addsOnlyOutcome(g.shards[request.ShardId], command)
 	}

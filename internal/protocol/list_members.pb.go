@@ -29,10 +29,12 @@ type ListMembersRequest struct {
 	Prefix   string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	AfterKey string                 `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	// From Revision5, these replace shard_id and after_key. They have equal lengths, and the shards are distinct.
-	ShardIds      []ShardID `protobuf:"varint,5,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
-	AfterKeys     []string  `protobuf:"bytes,6,rep,name=after_keys,json=afterKeys,proto3" json:"after_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardIds  []ShardID `protobuf:"varint,5,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	AfterKeys []string  `protobuf:"bytes,6,rep,name=after_keys,json=afterKeys,proto3" json:"after_keys,omitempty"`
+	// From Revision5, with shard_id. The response has the commit record and that chunk of it, instead of members.
+	RecordChunkIndex *uint32 `protobuf:"varint,7,opt,name=record_chunk_index,json=recordChunkIndex,proto3,oneof" json:"record_chunk_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListMembersRequest) Reset() {
@@ -107,6 +109,13 @@ func (x *ListMembersRequest) GetAfterKeys() []string {
 	return nil
 }
 
+func (x *ListMembersRequest) GetRecordChunkIndex() uint32 {
+	if x != nil && x.RecordChunkIndex != nil {
+		return *x.RecordChunkIndex
+	}
+	return 0
+}
+
 type ListMembersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the run upload does not exist.
@@ -118,8 +127,11 @@ type ListMembersResponse struct {
 	MayDelete bool `protobuf:"varint,4,opt,name=may_delete,json=mayDelete,proto3" json:"may_delete,omitempty"`
 	// These answer shard_ids, instead of the first three fields. A full response omits the pages of some shards that
 	// it does not redirect, but not of all.
-	Pages         []*MemberPage `protobuf:"bytes,5,rep,name=pages,proto3" json:"pages,omitempty"`
-	Redirects     []*Redirect   `protobuf:"bytes,6,rep,name=redirects,proto3" json:"redirects,omitempty"`
+	Pages     []*MemberPage `protobuf:"bytes,5,rep,name=pages,proto3" json:"pages,omitempty"`
+	Redirects []*Redirect   `protobuf:"bytes,6,rep,name=redirects,proto3" json:"redirects,omitempty"`
+	// These answer record_chunk_index. Both are unset if the run upload has no record.
+	CommitRecord  *CommitRecord `protobuf:"bytes,7,opt,name=commit_record,json=commitRecord,proto3" json:"commit_record,omitempty"`
+	RecordChunk   []byte        `protobuf:"bytes,8,opt,name=record_chunk,json=recordChunk,proto3" json:"record_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +204,20 @@ func (x *ListMembersResponse) GetPages() []*MemberPage {
 func (x *ListMembersResponse) GetRedirects() []*Redirect {
 	if x != nil {
 		return x.Redirects
+	}
+	return nil
+}
+
+func (x *ListMembersResponse) GetCommitRecord() *CommitRecord {
+	if x != nil {
+		return x.CommitRecord
+	}
+	return nil
+}
+
+func (x *ListMembersResponse) GetRecordChunk() []byte {
+	if x != nil {
+		return x.RecordChunk
 	}
 	return nil
 }
@@ -338,7 +364,7 @@ var File_list_members_proto protoreflect.FileDescriptor
 
 const file_list_members_proto_rawDesc = "" +
 	"\n" +
-	"\x12list_members.proto\x12\acpstore\x1a\x0emetadata.proto\"\xbd\x01\n" +
+	"\x12list_members.proto\x12\acpstore\x1a\x10run_upload.proto\x1a\x0emetadata.proto\"\x87\x02\n" +
 	"\x12ListMembersRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -346,7 +372,9 @@ const file_list_members_proto_rawDesc = "" +
 	"\tafter_key\x18\x04 \x01(\tR\bafterKey\x12\x1b\n" +
 	"\tshard_ids\x18\x05 \x03(\rR\bshardIds\x12\x1d\n" +
 	"\n" +
-	"after_keys\x18\x06 \x03(\tR\tafterKeys\"\x88\x02\n" +
+	"after_keys\x18\x06 \x03(\tR\tafterKeys\x121\n" +
+	"\x12record_chunk_index\x18\a \x01(\rH\x00R\x10recordChunkIndex\x88\x01\x01B\x15\n" +
+	"\x13_record_chunk_index\"\xe7\x02\n" +
 	"\x13ListMembersResponse\x12\"\n" +
 	"\rrun_upload_id\x18\x01 \x01(\x04R\vrunUploadId\x12/\n" +
 	"\amembers\x18\x02 \x03(\v2\x15.cpstore.StagedMemberR\amembers\x12!\n" +
@@ -354,7 +382,9 @@ const file_list_members_proto_rawDesc = "" +
 	"\n" +
 	"may_delete\x18\x04 \x01(\bR\tmayDelete\x12)\n" +
 	"\x05pages\x18\x05 \x03(\v2\x13.cpstore.MemberPageR\x05pages\x12/\n" +
-	"\tredirects\x18\x06 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\x9f\x01\n" +
+	"\tredirects\x18\x06 \x03(\v2\x11.cpstore.RedirectR\tredirects\x12:\n" +
+	"\rcommit_record\x18\a \x01(\v2\x15.cpstore.CommitRecordR\fcommitRecord\x12!\n" +
+	"\frecord_chunk\x18\b \x01(\fR\vrecordChunk\"\x9f\x01\n" +
 	"\n" +
 	"MemberPage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\"\n" +
@@ -386,17 +416,19 @@ var file_list_members_proto_goTypes = []any{
 	(*MemberPage)(nil),          // 2: cpstore.MemberPage
 	(*StagedMember)(nil),        // 3: cpstore.StagedMember
 	(*Redirect)(nil),            // 4: cpstore.Redirect
+	(*CommitRecord)(nil),        // 5: cpstore.CommitRecord
 }
 var file_list_members_proto_depIdxs = []int32{
 	3, // 0: cpstore.ListMembersResponse.members:type_name -> cpstore.StagedMember
 	2, // 1: cpstore.ListMembersResponse.pages:type_name -> cpstore.MemberPage
 	4, // 2: cpstore.ListMembersResponse.redirects:type_name -> cpstore.Redirect
-	3, // 3: cpstore.MemberPage.members:type_name -> cpstore.StagedMember
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: cpstore.ListMembersResponse.commit_record:type_name -> cpstore.CommitRecord
+	3, // 4: cpstore.MemberPage.members:type_name -> cpstore.StagedMember
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_list_members_proto_init() }
@@ -404,7 +436,9 @@ func file_list_members_proto_init() {
 	if File_list_members_proto != nil {
 		return
 	}
+	file_run_upload_proto_init()
 	file_metadata_proto_init()
+	file_list_members_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

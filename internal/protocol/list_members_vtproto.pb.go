@@ -38,6 +38,10 @@ func (m *ListMembersRequest) CloneVT() *ListMembersRequest {
 		copy(tmpContainer, rhs)
 		r.AfterKeys = tmpContainer
 	}
+	if rhs := m.RecordChunkIndex; rhs != nil {
+		tmpVal := *rhs
+		r.RecordChunkIndex = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -57,6 +61,7 @@ func (m *ListMembersResponse) CloneVT() *ListMembersResponse {
 	r.RunUploadId = m.RunUploadId
 	r.IsTruncated = m.IsTruncated
 	r.MayDelete = m.MayDelete
+	r.CommitRecord = m.CommitRecord.CloneVT()
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*StagedMember, len(rhs))
 		for k, v := range rhs {
@@ -77,6 +82,11 @@ func (m *ListMembersResponse) CloneVT() *ListMembersResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Redirects = tmpContainer
+	}
+	if rhs := m.RecordChunk; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RecordChunk = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -179,6 +189,9 @@ func (this *ListMembersRequest) EqualVT(that *ListMembersRequest) bool {
 			return false
 		}
 	}
+	if p, q := this.RecordChunkIndex, that.RecordChunkIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -254,6 +267,12 @@ func (this *ListMembersResponse) EqualVT(that *ListMembersResponse) bool {
 				return false
 			}
 		}
+	}
+	if !this.CommitRecord.EqualVT(that.CommitRecord) {
+		return false
+	}
+	if string(this.RecordChunk) != string(that.RecordChunk) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -365,6 +384,11 @@ func (m *ListMembersRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordChunkIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecordChunkIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.AfterKeys) > 0 {
 		for iNdEx := len(m.AfterKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AfterKeys[iNdEx])
@@ -450,6 +474,23 @@ func (m *ListMembersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RecordChunk) > 0 {
+		i -= len(m.RecordChunk)
+		copy(dAtA[i:], m.RecordChunk)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecordChunk)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.CommitRecord != nil {
+		size, err := m.CommitRecord.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Redirects) > 0 {
 		for iNdEx := len(m.Redirects) - 1; iNdEx >= 0; iNdEx-- {
@@ -672,6 +713,9 @@ func (m *ListMembersRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RecordChunkIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RecordChunkIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -708,6 +752,14 @@ func (m *ListMembersResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitRecord != nil {
+		l = m.CommitRecord.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RecordChunk)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1002,6 +1054,26 @@ func (m *ListMembersRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AfterKeys = append(m.AfterKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordChunkIndex", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordChunkIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1212,6 +1284,76 @@ func (m *ListMembersResponse) UnmarshalVT(dAtA []byte) error {
 			m.Redirects = append(m.Redirects, &Redirect{})
 			if err := m.Redirects[len(m.Redirects)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommitRecord == nil {
+				m.CommitRecord = &CommitRecord{}
+			}
+			if err := m.CommitRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordChunk", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordChunk = append(m.RecordChunk[:0], dAtA[iNdEx:postIndex]...)
+			if m.RecordChunk == nil {
+				m.RecordChunk = []byte{}
 			}
 			iNdEx = postIndex
 		default:

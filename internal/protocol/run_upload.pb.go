@@ -27,9 +27,12 @@ type RunUploadName struct {
 	// Ends with a slash, and begins the key of every member.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The leader sets it to the caller's access key. Only an AbortRunUpload may name another one.
-	OwnerKeyId    string `protobuf:"bytes,2,opt,name=owner_key_id,json=ownerKeyId,proto3" json:"owner_key_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnerKeyId string `protobuf:"bytes,2,opt,name=owner_key_id,json=ownerKeyId,proto3" json:"owner_key_id,omitempty"`
+	// From Revision5, and no part of the identity. While every command of a run upload has set it, that is closed after
+	// stage_timeout of idleness instead of multipart_timeout.
+	UsesStageTimeout bool `protobuf:"varint,3,opt,name=uses_stage_timeout,json=usesStageTimeout,proto3" json:"uses_stage_timeout,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RunUploadName) Reset() {
@@ -74,6 +77,13 @@ func (x *RunUploadName) GetOwnerKeyId() string {
 		return x.OwnerKeyId
 	}
 	return ""
+}
+
+func (x *RunUploadName) GetUsesStageTimeout() bool {
+	if x != nil {
+		return x.UsesStageTimeout
+	}
+	return false
 }
 
 // StagePack is a batch that accepts a pack, and makes its files members in place of the earlier ones of their keys.
@@ -171,8 +181,10 @@ func (x *CommitMembers) GetPack() *CommitPack {
 
 // RenewRunUpload resets the idle timer, and removes some members. Command.key is the prefix, whatever its shard.
 type RenewRunUpload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DroppedKeys   []string               `protobuf:"bytes,1,rep,name=dropped_keys,json=droppedKeys,proto3" json:"dropped_keys,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DroppedKeys []string               `protobuf:"bytes,1,rep,name=dropped_keys,json=droppedKeys,proto3" json:"dropped_keys,omitempty"`
+	// Needs Revision5, and the shard of the run's manifest.
+	RecordChunk   *CommitRecordChunk `protobuf:"bytes,2,opt,name=record_chunk,json=recordChunk,proto3" json:"record_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +226,281 @@ func (x *RenewRunUpload) GetDroppedKeys() []string {
 	return nil
 }
 
+func (x *RenewRunUpload) GetRecordChunk() *CommitRecordChunk {
+	if x != nil {
+		return x.RecordChunk
+	}
+	return nil
+}
+
+// CommitRecord identifies the CommitRecordContent of a run upload. The commit of the manifest closes that run upload.
+type CommitRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The XXH3-128 of the encoded content.
+	Checksum   []byte `protobuf:"bytes,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	ChunkCount uint32 `protobuf:"varint,2,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	// It is equal for two records whose files have the same keys and bytes.
+	FilesHash     uint64 `protobuf:"fixed64,3,opt,name=files_hash,json=filesHash,proto3" json:"files_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRecord) Reset() {
+	*x = CommitRecord{}
+	mi := &file_run_upload_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRecord) ProtoMessage() {}
+
+func (x *CommitRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_run_upload_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRecord.ProtoReflect.Descriptor instead.
+func (*CommitRecord) Descriptor() ([]byte, []int) {
+	return file_run_upload_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CommitRecord) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
+}
+
+func (x *CommitRecord) GetChunkCount() uint32 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+func (x *CommitRecord) GetFilesHash() uint64 {
+	if x != nil {
+		return x.FilesHash
+	}
+	return 0
+}
+
+// CommitRecordChunk adds a part of an encoded CommitRecordContent. The last one is sent after all others, and makes
+// record that of the run upload. Each fails with NOT_FOUND unless the manifest's intent has intent_index, and with
+// PRECONDITION_FAILED if another access key has recorded other files for the prefix.
+type CommitRecordChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *CommitRecord          `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	IntentIndex   uint64                 `protobuf:"varint,4,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRecordChunk) Reset() {
+	*x = CommitRecordChunk{}
+	mi := &file_run_upload_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRecordChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRecordChunk) ProtoMessage() {}
+
+func (x *CommitRecordChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_run_upload_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRecordChunk.ProtoReflect.Descriptor instead.
+func (*CommitRecordChunk) Descriptor() ([]byte, []int) {
+	return file_run_upload_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommitRecordChunk) GetRecord() *CommitRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *CommitRecordChunk) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CommitRecordChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *CommitRecordChunk) GetIntentIndex() uint64 {
+	if x != nil {
+		return x.IntentIndex
+	}
+	return 0
+}
+
+// CommitRecordContent is the state that a publisher has verified, from which another process can finish the commit.
+// Only clients decode it.
+type CommitRecordContent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The manifest, compressed by DEFLATE. Its versions have no meaning.
+	Manifest      []byte            `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	ManifestBytes uint64            `protobuf:"varint,2,opt,name=manifest_bytes,json=manifestBytes,proto3" json:"manifest_bytes,omitempty"`
+	Uploads       []*RecordedUpload `protobuf:"bytes,3,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	// Unless 0, it identifies the marker of a publish --until, and the options that select its entries.
+	MarkerId      uint64 `protobuf:"fixed64,4,opt,name=marker_id,json=markerId,proto3" json:"marker_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRecordContent) Reset() {
+	*x = CommitRecordContent{}
+	mi := &file_run_upload_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRecordContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRecordContent) ProtoMessage() {}
+
+func (x *CommitRecordContent) ProtoReflect() protoreflect.Message {
+	mi := &file_run_upload_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRecordContent.ProtoReflect.Descriptor instead.
+func (*CommitRecordContent) Descriptor() ([]byte, []int) {
+	return file_run_upload_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommitRecordContent) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *CommitRecordContent) GetManifestBytes() uint64 {
+	if x != nil {
+		return x.ManifestBytes
+	}
+	return 0
+}
+
+func (x *CommitRecordContent) GetUploads() []*RecordedUpload {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
+func (x *CommitRecordContent) GetMarkerId() uint64 {
+	if x != nil {
+		return x.MarkerId
+	}
+	return 0
+}
+
+// RecordedUpload describes a member whose parts from 1 to part_count hold the content that the manifest lists.
+type RecordedUpload struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	PartCount uint32                 `protobuf:"varint,2,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// It covers the sizes and checksums of those parts.
+	PartsChecksum []byte `protobuf:"bytes,3,opt,name=parts_checksum,json=partsChecksum,proto3" json:"parts_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedUpload) Reset() {
+	*x = RecordedUpload{}
+	mi := &file_run_upload_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedUpload) ProtoMessage() {}
+
+func (x *RecordedUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_run_upload_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedUpload.ProtoReflect.Descriptor instead.
+func (*RecordedUpload) Descriptor() ([]byte, []int) {
+	return file_run_upload_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordedUpload) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RecordedUpload) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *RecordedUpload) GetPartsChecksum() []byte {
+	if x != nil {
+		return x.PartsChecksum
+	}
+	return nil
+}
+
 // AbortRunUpload removes a run upload, if it exists, and all its members. Command.key is as in RenewRunUpload.
 type AbortRunUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -223,7 +510,7 @@ type AbortRunUpload struct {
 
 func (x *AbortRunUpload) Reset() {
 	*x = AbortRunUpload{}
-	mi := &file_run_upload_proto_msgTypes[4]
+	mi := &file_run_upload_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +522,7 @@ func (x *AbortRunUpload) String() string {
 func (*AbortRunUpload) ProtoMessage() {}
 
 func (x *AbortRunUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[4]
+	mi := &file_run_upload_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +535,7 @@ func (x *AbortRunUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRunUpload.ProtoReflect.Descriptor instead.
 func (*AbortRunUpload) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{4}
+	return file_run_upload_proto_rawDescGZIP(), []int{8}
 }
 
 // ListRunUploadsRequest lists the run uploads whose names follow after, and whose prefixes begin with prefix.
@@ -264,7 +551,7 @@ type ListRunUploadsRequest struct {
 
 func (x *ListRunUploadsRequest) Reset() {
 	*x = ListRunUploadsRequest{}
-	mi := &file_run_upload_proto_msgTypes[5]
+	mi := &file_run_upload_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +563,7 @@ func (x *ListRunUploadsRequest) String() string {
 func (*ListRunUploadsRequest) ProtoMessage() {}
 
 func (x *ListRunUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[5]
+	mi := &file_run_upload_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +576,7 @@ func (x *ListRunUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{5}
+	return file_run_upload_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRunUploadsRequest) GetShardId() ShardID {
@@ -332,7 +619,7 @@ type ListRunUploadsResponse struct {
 
 func (x *ListRunUploadsResponse) Reset() {
 	*x = ListRunUploadsResponse{}
-	mi := &file_run_upload_proto_msgTypes[6]
+	mi := &file_run_upload_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +631,7 @@ func (x *ListRunUploadsResponse) String() string {
 func (*ListRunUploadsResponse) ProtoMessage() {}
 
 func (x *ListRunUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[6]
+	mi := &file_run_upload_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +644,7 @@ func (x *ListRunUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{6}
+	return file_run_upload_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRunUploadsResponse) GetRunUploads() []*RunUploadSummary {
@@ -389,7 +676,7 @@ type RunUploadSummary struct {
 
 func (x *RunUploadSummary) Reset() {
 	*x = RunUploadSummary{}
-	mi := &file_run_upload_proto_msgTypes[7]
+	mi := &file_run_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +688,7 @@ func (x *RunUploadSummary) String() string {
 func (*RunUploadSummary) ProtoMessage() {}
 
 func (x *RunUploadSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_run_upload_proto_msgTypes[7]
+	mi := &file_run_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +701,7 @@ func (x *RunUploadSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunUploadSummary.ProtoReflect.Descriptor instead.
 func (*RunUploadSummary) Descriptor() ([]byte, []int) {
-	return file_run_upload_proto_rawDescGZIP(), []int{7}
+	return file_run_upload_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunUploadSummary) GetName() *RunUploadName {
@@ -456,17 +743,40 @@ var File_run_upload_proto protoreflect.FileDescriptor
 
 const file_run_upload_proto_rawDesc = "" +
 	"\n" +
-	"\x10run_upload.proto\x12\acpstore\x1a\vbatch.proto\"I\n" +
+	"\x10run_upload.proto\x12\acpstore\x1a\vbatch.proto\"w\n" +
 	"\rRunUploadName\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12 \n" +
 	"\fowner_key_id\x18\x02 \x01(\tR\n" +
-	"ownerKeyId\"4\n" +
+	"ownerKeyId\x12,\n" +
+	"\x12uses_stage_timeout\x18\x03 \x01(\bR\x10usesStageTimeout\"4\n" +
 	"\tStagePack\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.cpstore.CommitPackR\x04pack\"8\n" +
 	"\rCommitMembers\x12'\n" +
-	"\x04pack\x18\x01 \x01(\v2\x13.cpstore.CommitPackR\x04pack\"3\n" +
+	"\x04pack\x18\x01 \x01(\v2\x13.cpstore.CommitPackR\x04pack\"r\n" +
 	"\x0eRenewRunUpload\x12!\n" +
-	"\fdropped_keys\x18\x01 \x03(\tR\vdroppedKeys\"\x10\n" +
+	"\fdropped_keys\x18\x01 \x03(\tR\vdroppedKeys\x12=\n" +
+	"\frecord_chunk\x18\x02 \x01(\v2\x1a.cpstore.CommitRecordChunkR\vrecordChunk\"j\n" +
+	"\fCommitRecord\x12\x1a\n" +
+	"\bchecksum\x18\x01 \x01(\fR\bchecksum\x12\x1f\n" +
+	"\vchunk_count\x18\x02 \x01(\rR\n" +
+	"chunkCount\x12\x1d\n" +
+	"\n" +
+	"files_hash\x18\x03 \x01(\x06R\tfilesHash\"\x8f\x01\n" +
+	"\x11CommitRecordChunk\x12-\n" +
+	"\x06record\x18\x01 \x01(\v2\x15.cpstore.CommitRecordR\x06record\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12!\n" +
+	"\fintent_index\x18\x04 \x01(\x04R\vintentIndex\"\xa8\x01\n" +
+	"\x13CommitRecordContent\x12\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12%\n" +
+	"\x0emanifest_bytes\x18\x02 \x01(\x04R\rmanifestBytes\x121\n" +
+	"\auploads\x18\x03 \x03(\v2\x17.cpstore.RecordedUploadR\auploads\x12\x1b\n" +
+	"\tmarker_id\x18\x04 \x01(\x06R\bmarkerId\"h\n" +
+	"\x0eRecordedUpload\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x02 \x01(\rR\tpartCount\x12%\n" +
+	"\x0eparts_checksum\x18\x03 \x01(\fR\rpartsChecksum\"\x10\n" +
 	"\x0eAbortRunUpload\"\x95\x01\n" +
 	"\x15ListRunUploadsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
@@ -497,30 +807,37 @@ func file_run_upload_proto_rawDescGZIP() []byte {
 	return file_run_upload_proto_rawDescData
 }
 
-var file_run_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_run_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_run_upload_proto_goTypes = []any{
 	(*RunUploadName)(nil),          // 0: cpstore.RunUploadName
 	(*StagePack)(nil),              // 1: cpstore.StagePack
 	(*CommitMembers)(nil),          // 2: cpstore.CommitMembers
 	(*RenewRunUpload)(nil),         // 3: cpstore.RenewRunUpload
-	(*AbortRunUpload)(nil),         // 4: cpstore.AbortRunUpload
-	(*ListRunUploadsRequest)(nil),  // 5: cpstore.ListRunUploadsRequest
-	(*ListRunUploadsResponse)(nil), // 6: cpstore.ListRunUploadsResponse
-	(*RunUploadSummary)(nil),       // 7: cpstore.RunUploadSummary
-	(*CommitPack)(nil),             // 8: cpstore.CommitPack
+	(*CommitRecord)(nil),           // 4: cpstore.CommitRecord
+	(*CommitRecordChunk)(nil),      // 5: cpstore.CommitRecordChunk
+	(*CommitRecordContent)(nil),    // 6: cpstore.CommitRecordContent
+	(*RecordedUpload)(nil),         // 7: cpstore.RecordedUpload
+	(*AbortRunUpload)(nil),         // 8: cpstore.AbortRunUpload
+	(*ListRunUploadsRequest)(nil),  // 9: cpstore.ListRunUploadsRequest
+	(*ListRunUploadsResponse)(nil), // 10: cpstore.ListRunUploadsResponse
+	(*RunUploadSummary)(nil),       // 11: cpstore.RunUploadSummary
+	(*CommitPack)(nil),             // 12: cpstore.CommitPack
 }
 var file_run_upload_proto_depIdxs = []int32{
-	8, // 0: cpstore.StagePack.pack:type_name -> cpstore.CommitPack
-	8, // 1: cpstore.CommitMembers.pack:type_name -> cpstore.CommitPack
-	0, // 2: cpstore.ListRunUploadsRequest.after:type_name -> cpstore.RunUploadName
-	7, // 3: cpstore.ListRunUploadsResponse.run_uploads:type_name -> cpstore.RunUploadSummary
-	0, // 4: cpstore.ListRunUploadsResponse.next_after:type_name -> cpstore.RunUploadName
-	0, // 5: cpstore.RunUploadSummary.name:type_name -> cpstore.RunUploadName
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	12, // 0: cpstore.StagePack.pack:type_name -> cpstore.CommitPack
+	12, // 1: cpstore.CommitMembers.pack:type_name -> cpstore.CommitPack
+	5,  // 2: cpstore.RenewRunUpload.record_chunk:type_name -> cpstore.CommitRecordChunk
+	4,  // 3: cpstore.CommitRecordChunk.record:type_name -> cpstore.CommitRecord
+	7,  // 4: cpstore.CommitRecordContent.uploads:type_name -> cpstore.RecordedUpload
+	0,  // 5: cpstore.ListRunUploadsRequest.after:type_name -> cpstore.RunUploadName
+	11, // 6: cpstore.ListRunUploadsResponse.run_uploads:type_name -> cpstore.RunUploadSummary
+	0,  // 7: cpstore.ListRunUploadsResponse.next_after:type_name -> cpstore.RunUploadName
+	0,  // 8: cpstore.RunUploadSummary.name:type_name -> cpstore.RunUploadName
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_run_upload_proto_init() }
@@ -535,7 +852,7 @@ func file_run_upload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_run_upload_proto_rawDesc), len(file_run_upload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

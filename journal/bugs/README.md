@@ -129,6 +129,9 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`--follow-links` omitted the files of a linked directory](follow-links-omits-directories.md)
 - [After a restore, `publish` rewrote 16 files in each timeout](publish-waits-for-each-unreadable-file.md)
 - [`uploads` stopped at the first item that its key may not use](uploads-fails-for-limited-key.md)
+- [A publisher that was killed during its commit blocked a write-once prefix](killed-commit-blocks-prefix.md)
+- [A killed `publish` with a create grant kept its space for a day](killed-publish-keeps-space.md)
+- [A publisher that stalled past its claim made both publishers fail](stalled-publisher-fails-both.md)
 - [A name that was listed twice broke a manifest, and ended `publish --until`](listing-repeats-name.md)
 - [`publish --until` omitted the last files of a share with cached listings](until-omits-files-of-cached-share.md)
 - [`publish --until` recorded a mode that the file no longer had](until-omits-chmod.md)

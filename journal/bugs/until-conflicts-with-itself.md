@@ -7,7 +7,7 @@ Found by a tester (a model). The metadata servers paused once the first file was
 **Fix.** A try after the verification continues that manifest. A file whose commit had an unknown outcome is compared with its entry, and not with the local file.
 Only a lost member whose file has changed leads to a new scan.
 
-**Limit.** A publisher that is killed in that window leaves no record of the verified state.
+**Limit.** A publisher that is killed in that window needs a [commit record](../commit-records.md).
 
 **Test.** `TestPublishUntilCommitsTheVerifiedStateAfterAnOutage`.
 

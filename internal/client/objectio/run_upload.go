@@ -19,7 +19,8 @@ import (
 const maxDroppedKeys = 48
 
 // RunUpload holds files below one prefix that are durable but invisible, until CommitMembers makes them objects.
-// The cluster identifies it by the prefix and the access key, and keeps it for multipart_timeout after its last use.
+// The cluster identifies it by the prefix and the access key, and keeps it for multipart_timeout after its last use,
+// unless UseStageTimeout shortens that.
 //
 // It caches what the shards hold. The cache decides only what is uploaded: a commit names the content that it expects.
 // Concurrent calls must have distinct keys.
@@ -30,6 +31,10 @@ type RunUpload struct {
 	window PackWindow
 	// checkedView is a map at which every cached member was readable.
 	checkedView *clustermap.View
+	// usesStageTimeout is RunUploadName.uses_stage_timeout.
+	usesStageTimeout bool
+	// recordedID is that of the run upload which has accepted the latest RecordCommit, or 0.
+	recordedID uint64
 
 	mutex sync.Mutex
 	// ids holds the highest known ID of the run upload in each shard, or 0 if the shard is known to have none.
@@ -86,6 +91,19 @@ func (c *Client) OpenRunUpload(ctx context.Context, bucket, prefix string) (*Run
 	u.isLoaded = make([]bool, len(u.ids))
 	u.checkedView = c.router.View()
 	return u, nil
+}
+
+// UseStageTimeout precedes every other use of u. The cluster then discards it after stage_timeout of idleness, until
+// RecordCommit. It has no effect without SupportsCommitRecords.
+func (u *RunUpload) UseStageTimeout() { u.usesStageTimeout = u.client.SupportsCommitRecords() }
+
+// ForgetMembers empties the cache, since another process may have replaced members. LoadMembers fills it again.
+func (u *RunUpload) ForgetMembers() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	clear(u.members)
+	clear(u.uploads)
+	clear(u.isLoaded)
 }
 
 // LoadMembers finds what an earlier process has staged in the shards of keys. It lists each shard once.
@@ -150,7 +168,7 @@ func (u *RunUpload) getShardID(key string) protocol.ShardID {
 }
 
 func (u *RunUpload) makeName() *protocol.RunUploadName {
-	return &protocol.RunUploadName{Prefix: u.target.Key}
+	return &protocol.RunUploadName{Prefix: u.target.Key, UsesStageTimeout: u.usesStageTimeout}
 }
 
 func (u *RunUpload) recordID(shardID protocol.ShardID, runUploadID uint64) {
@@ -217,7 +235,7 @@ func (u *RunUpload) GetContent(key string) (_ Content, isStaged bool) {
 func (u *RunUpload) proposeCommand(
 	ctx context.Context, shardID protocol.ShardID, key string, command *protocol.Command,
 ) (runUploadID uint64, err error) {
-	command.RunUpload = u.makeName()
+	command.RunUpload = cmp.Or(command.RunUpload, u.makeName())
 	result, err := u.client.proposeToShard(ctx, shardID, u.makeTarget(key), command, ErrUnavailable)
 	if err != nil {
 		return 0, err
@@ -237,7 +255,11 @@ func (u *RunUpload) RenewUntilDone(ctx context.Context) {
 	for {
 		settings := u.client.GetSettings()
 		multipartTimeout := time.Duration(settings.MultipartTimeoutMs) * time.Millisecond
-		if async.Sleep(ctx, min(settings.StageTimeout(), multipartTimeout/renewalsPerTimeout)) != nil {
+		interval := min(settings.StageTimeout(), multipartTimeout/renewalsPerTimeout)
+		if u.usesStageTimeout {
+			interval = min(interval, settings.StageTimeout()/renewalsPerTimeout)
+		}
+		if async.Sleep(ctx, interval) != nil {
 			return
 		}
 		_ = forEachShard(ctx, u.listUsedShards(), func(ctx context.Context, shardID protocol.ShardID) error {

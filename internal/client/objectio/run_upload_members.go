@@ -145,7 +145,7 @@ func (u *RunUpload) MayDelete(ctx context.Context, key string) (bool, error) {
 }
 
 // ForgetLostMembers precedes a commit, which checks no fragment. It forgets the members of each shard that has closed
-// the run upload, and those that have lost a stripe. Only RenewUntilDone may run beside it.
+// the run upload, and those that have lost a stripe. Only renewals may run beside it.
 func (u *RunUpload) ForgetLostMembers(ctx context.Context) error {
 	var view *clustermap.View
 	var refresher errgroup.Group
@@ -172,14 +172,15 @@ func (u *RunUpload) forgetLostMembersAfter(ctx context.Context, afterKey string)
 			u.forgetMember(key)
 		}
 	})
+	u.mutex.Lock()
+	earlierIDs := slices.Clone(u.ids)
+	u.mutex.Unlock()
 	err := l.listMembers(ctx)
 	if err != nil {
 		return err
 	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
 	for _, shardID := range l.closedShardIDs {
-		u.ids[shardID] = 0
+		u.recordClosing(shardID, earlierIDs[shardID])
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ const manifestBlockBytes = 32 << 10
 // The bytes are those of json.Encoder.
 type manifestEncoder struct {
 	manifest Manifest
+	// fixedVersion, unless 0, replaces the version of each file.
+	fixedVersion uint64
 	// listIndex, in listTypes, and entryIndex select the first entry of the next block.
 	listIndex, entryIndex int
 	// unread is the end of block.
@@ -52,7 +54,7 @@ func (e *manifestEncoder) encodeBlock() (err error) {
 	segment := manifestSegment{Type: listType, FirstIndex: e.entryIndex, Offset: e.offset + int64(len(block))}
 	segment.FirstPath, _ = e.manifest.getPath(listType, e.entryIndex)
 	for entryCount := e.manifest.countList(listType); ; block = append(block, ',') {
-		block, err = e.manifest.appendEntry(block, listType, e.entryIndex)
+		block, err = e.appendNextEntry(block, listType)
 		e.entryIndex++
 		if (err != nil) || (e.entryIndex == entryCount) || (len(block) >= manifestBlockBytes) {
 			break
@@ -63,6 +65,15 @@ func (e *manifestEncoder) encodeBlock() (err error) {
 	e.block = block
 	e.unread = block
 	return err
+}
+
+func (e *manifestEncoder) appendNextEntry(encoded []byte, listType entryType) ([]byte, error) {
+	if (listType != typeFile) || (e.fixedVersion == 0) {
+		return e.manifest.appendEntry(encoded, listType, e.entryIndex)
+	}
+	file := e.manifest.Files[e.entryIndex]
+	file.Version = e.fixedVersion
+	return file.appendEntry(encoded)
 }
 
 func (m *Manifest) appendEntry(encoded []byte, listType entryType, index int) ([]byte, error) {
@@ -99,7 +110,7 @@ func (e *manifestEncoder) Seek(offset int64, whence int) (int64, error) {
 		return 0, fmt.Errorf("cannot seek in a manifest to offset %d with whence %d", offset, whence)
 	}
 	if whence == io.SeekStart {
-		*e = manifestEncoder{manifest: e.manifest}
+		*e = manifestEncoder{manifest: e.manifest, fixedVersion: e.fixedVersion}
 	}
 	return e.offset, nil
 }

@@ -48,6 +48,7 @@ type PublishOptions struct {
 // publication is the state of one Publish call.
 type publication struct {
 	client         *Client
+	directory      string
 	bucket, prefix string
 	options        PublishOptions
 	// manifest has the entries of scan, with the stored content. The two share the memory of their files.
@@ -67,6 +68,12 @@ type publication struct {
 	stager *stager
 	// isDirectoryVerified is set once those files may be committed. A later change of the directory is ignored.
 	isDirectoryVerified bool
+	// markerID is CommitRecordContent.marker_id, for scan.
+	markerID uint64
+	// hasSentCommitRecord is set once the stager's members may outlast stage_timeout.
+	hasSentCommitRecord bool
+	// finishedCommit is set once the call has published the state of a commit record.
+	finishedCommit *finishedCommit
 	// writtenVersions corresponds to the states of scan. It holds the version that was written since the latest intent,
 	// and so needs no renewal, or 0.
 	writtenVersions []atomic.Uint64
@@ -94,6 +101,8 @@ type publication struct {
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
 // Success means that the manifest lists exactly the directory's entries, and that each file is stored.
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
+// If that call had begun to commit invisible files, it publishes their state, and then compares the directory with it.
+// With Until and the marker of that call, a difference is only a warning.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.
@@ -108,13 +117,17 @@ func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
 ) (RunInfo, error) {
 	ctx = admission.WithoutQueueBound(ctx)
-	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
+	p := &publication{client: c, directory: directory, bucket: bucket, prefix: prefix, options: options}
 	publish := p.publishDirectory
 	if options.Until != "" {
 		publish = p.publishUntil
 	}
 	run, err := publish(ctx, directory)
-	p.closeStager(ctx, err == nil)
+	p.closeStager(ctx, err)
+	if (p.finishedCommit != nil) && errors.Is(err, objectio.ErrPreconditionFailed) {
+		err = fmt.Errorf("the run is now published in the state that an interrupted publish had verified, "+
+			"and the directory differs from that: %w", err)
+	}
 	if (err == nil) && p.hasVisibleObjects.Load() {
 		err = p.finishCommittedRun(ctx, run.ManifestInfo)
 	}
@@ -259,7 +272,7 @@ func (p *publication) readPublishedRun(ctx context.Context) (RunInfo, error) {
 // createRun requires the open intent of condition.
 func (p *publication) createRun(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
 	if !p.isStored {
-		err := p.storeFiles(ctx)
+		err := p.storeFiles(ctx, condition)
 		if err != nil {
 			return RunInfo{}, err
 		}
@@ -292,17 +305,19 @@ func (p *publication) createRun(ctx context.Context, condition objectio.Conditio
 }
 
 // storeFiles completes p.manifest, or finds conflicts.
-func (p *publication) storeFiles(ctx context.Context) error {
+func (p *publication) storeFiles(ctx context.Context, intent objectio.Condition) error {
 	p.manifest = p.scan.manifest
 	p.isDirectoryVerified = false
+	waitForRecord, cancelRecord := startStep(ctx, p.finishRecordedCommit)
+	defer cancelRecord()
 	err := p.inspectPrefix(ctx)
+	if err == nil {
+		err = waitForRecord()
+	}
 	if err != nil {
 		return err
 	}
-	if p.isWriteOnce() || (p.stager != nil) {
-		return p.storeFinalFiles(ctx)
-	}
-	return p.storeFileList(ctx, p.manifest.Files, p.options.Progress)
+	return p.storeCheckedFiles(ctx, intent)
 }
 
 // inspectPrefix is waitForOverlappingRuns. In the same round trip, it sets p.hasUnusedKeys and lists the staged files.
@@ -318,11 +333,7 @@ func (p *publication) inspectPrefix(ctx context.Context) error {
 		return err
 	})
 	if p.stager != nil {
-		group.Go(func() error {
-			return forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
-				return p.stager.upload.LoadMembers(ctx, p.listKeys(window))
-			})
-		})
+		group.Go(func() error { return p.loadMembers(ctx) })
 	}
 	err := group.Wait()
 	// An overlapping run may have stored its files after the lookups.

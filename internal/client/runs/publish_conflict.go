@@ -193,3 +193,49 @@ func (p *publication) checkOtherRuns(ctx context.Context, conflicts []ManifestFi
 	}
 	return nil
 }
+
+// withdrawFromRace follows a conflict with an object that was written after the lookups. If that is of a publisher
+// that has lost or taken the claim, each holds keys of the other. So both delete their own uploads, and fail with
+// errCommitInterrupted. The next try of the later one finds none of those.
+func (p *publication) withdrawFromRace(ctx context.Context) error {
+	info, err := p.client.objects.Stat(ctx, p.bucket, joinKey(p.prefix, p.conflicts[0].Path))
+	isPublishersObject := info.IsImmutable || errors.Is(err, objectio.ErrNotFound)
+	if !isPublishersObject {
+		return err
+	}
+	err = forEachWindow(p.manifest.Files, func(window []ManifestFile) error { return p.deleteUploads(ctx, window) })
+	switch {
+	case errors.Is(err, objectio.ErrPermissionDenied):
+		return nil
+	case err != nil:
+		// The outcome of the deletes does not concern the caller, whose run is not committed.
+		return fmt.Errorf("%w: delete the uploads that conflict with another publisher: %s",
+			objectio.ErrUnavailable, err.Error())
+	}
+	p.conflicts = nil
+	return errCommitInterrupted
+}
+
+// deleteUploads deletes the versions of files that this try has written. Whoever else lists one in a manifest renews
+// it first, so the condition spares those; see package runfence.
+func (p *publication) deleteUploads(ctx context.Context, files []ManifestFile) error {
+	var requests []objectio.DeleteRequest
+	for _, file := range files {
+		if (file.Version != 0) && p.isWrittenSinceIntent(file.Path, file.Version) {
+			request := objectio.DeleteRequest{Key: joinKey(p.prefix, file.Path)}
+			written := runfence.Object{Version: file.Version, FenceMapEpoch: p.tryMapEpoch}
+			request.Condition = objectio.NewUnchangedCondition(written)
+			requests = append(requests, request)
+		}
+	}
+	results, err := p.client.objects.DeleteBatch(ctx, p.bucket, requests)
+	for _, result := range results {
+		switch {
+		case result.Err == nil:
+			p.uploadedCount.Add(-1)
+		case errors.Is(result.Err, objectio.ErrPermissionDenied):
+			err = cmp.Or(err, result.Err)
+		}
+	}
+	return err
+}

@@ -1,11 +1,14 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
@@ -31,6 +34,7 @@ func (p *publication) openStagerIfFinal(ctx context.Context) error {
 		// The grants name single keys, and not the prefix that a run upload needs.
 		return nil
 	case (err == nil) && (!mayDelete || p.isWriteOnce()):
+		upload.UseStageTimeout()
 		p.startStager(ctx, upload)
 	}
 	return err
@@ -47,22 +51,34 @@ func (p *publication) startStager(ctx context.Context, upload *objectio.RunUploa
 	}}
 }
 
-// closeStager discards the run upload after a successful call. After a failure, the next call continues it.
-func (p *publication) closeStager(ctx context.Context, isPublished bool) {
+// closeStager discards the run upload after a successful call, and if a refusal would leave it for multipart_timeout.
+// After any other failure, the next call continues it.
+func (p *publication) closeStager(ctx context.Context, callErr error) {
 	if p.stager == nil {
 		return
 	}
 	p.stager.stopRenewals()
-	if isPublished {
+	if callErr == nil {
+		p.stager.upload.ForgetRecordedShard()
+	}
+	isRefused := errors.Is(callErr, objectio.ErrPreconditionFailed)
+	if (callErr == nil) || (p.finishedCommit != nil) || (isRefused && p.hasSentCommitRecord) {
 		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
 		defer cancel()
 		abort := p.stager.upload.Abort
-		if p.options.Until != "" {
+		if (p.options.Until != "") || (p.finishedCommit != nil) {
 			// The directory may have lost files that an earlier call has staged.
 			abort = p.stager.upload.AbortInAllShards
 		}
 		_ = abort(ctx) // After a failure, multipart_timeout discards it.
 	}
+}
+
+// loadMembers finds what is staged in the shards of the files of p.manifest.
+func (p *publication) loadMembers(ctx context.Context) error {
+	return forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
+		return p.stager.upload.LoadMembers(ctx, p.listKeys(window))
+	})
 }
 
 // stageFileList is storeFileList without the commits. The files that it has staged keep the version 0.
@@ -89,10 +105,20 @@ func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, r
 }
 
 // verifyStagedFiles fixes the content of the run after stageFileList.
-func (p *publication) verifyStagedFiles(ctx context.Context) error {
+func (p *publication) verifyStagedFiles(ctx context.Context, intent objectio.Condition) error {
 	err := p.verifyDirectory(ctx)
-	if err == nil {
-		err = p.stager.upload.ForgetLostMembers(ctx)
+	if err != nil {
+		return err
+	}
+	p.scan.updateAttributes()
+	var recorder errgroup.Group
+	recorder.Go(func() error { return p.recordCommit(ctx, intent) })
+	err = p.stager.upload.ForgetLostMembers(ctx)
+	err = cmp.Or(recorder.Wait(), err)
+	if errors.Is(err, objectio.ErrNotFound) {
+		// The intent has ended, so another publisher may have replaced members.
+		p.stager.upload.ForgetMembers()
+		return errCommitInterrupted
 	}
 	if err != nil {
 		return err
@@ -102,7 +128,6 @@ func (p *publication) verifyStagedFiles(ctx context.Context) error {
 		// The next try stages those files again, while none is visible.
 		return errCommitInterrupted
 	}
-	p.scan.updateAttributes()
 	p.isDirectoryVerified = true
 	return nil
 }

@@ -10,15 +10,16 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// storeFinalFiles is storeFiles for a caller that cannot undo an upload to an unused key. Those come last, so
-// that a publisher with a conflict makes none. A deleted key accepts only its former content, and only a put compares
-// that, so the uploads to such keys precede them.
-func (p *publication) storeFinalFiles(ctx context.Context) error {
-	deletedFiles, otherFiles, err := p.partitionFiles(ctx)
+// storeCheckedFiles continues storeFiles. The uploads to unused keys come last, so that a publisher with a conflict
+// makes none: they may be final, or make a stalled publisher fail too. A deleted write-once key accepts only its former
+// content, and only a put compares that, so the uploads to such keys precede them.
+func (p *publication) storeCheckedFiles(ctx context.Context, intent objectio.Condition) error {
+	report := newMonotonicReporter(p.options.Progress)
+	deletedFiles, otherFiles, err := p.partitionFiles(ctx, newProgressCounter(p.manifest.Files, report))
 	if (err != nil) || p.hasConflicts() {
 		return err
 	}
-	err = processFiles(ctx, deletedFiles, p.options.Concurrency, p.newPartialReporter(nil), p.storeDeletedFile)
+	err = processFiles(ctx, deletedFiles, p.options.Concurrency, p.newPartialReporter(report, nil), p.storeDeletedFile)
 	if (err != nil) || p.hasConflicts() {
 		return err
 	}
@@ -26,16 +27,21 @@ func (p *publication) storeFinalFiles(ctx context.Context) error {
 	if p.stager != nil {
 		storeFiles = p.stageFileList
 	}
-	err = storeFiles(ctx, otherFiles, p.newPartialReporter(deletedFiles))
+	err = storeFiles(ctx, otherFiles, p.newPartialReporter(report, deletedFiles))
 	if len(deletedFiles) > 0 {
 		copy(p.manifest.Files, deletedFiles)
 		copy(p.manifest.Files[len(deletedFiles):], otherFiles)
 		slices.SortFunc(p.manifest.Files, func(a, b ManifestFile) int { return compareFilePath(a, b.Path) })
 	}
-	if (err != nil) || (p.stager == nil) {
+	switch {
+	case err != nil:
 		return err
+	case p.stager != nil:
+		return p.verifyStagedFiles(ctx, intent)
+	case p.hasConflicts() && !p.isWriteOnce():
+		return p.withdrawFromRace(ctx)
 	}
-	return p.verifyStagedFiles(ctx)
+	return nil
 }
 
 // storedFile is a file whose key has an object.
@@ -46,13 +52,15 @@ type storedFile struct {
 
 // partitionFiles separates the files whose keys have a tombstone, and calls compareObject for those with an object.
 // Without a tombstone, otherFiles is p.manifest.Files itself.
-func (p *publication) partitionFiles(ctx context.Context) (deletedFiles, otherFiles []ManifestFile, err error) {
+func (p *publication) partitionFiles(
+	ctx context.Context, progress *progressCounter,
+) (deletedFiles, otherFiles []ManifestFile, err error) {
 	if p.canSkipLookups() {
 		return nil, p.manifest.Files, nil
 	}
 	var isDeleted []bool
 	err = forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
-		hasTombstone, err := p.compareFinalKeys(ctx, window)
+		hasTombstone, err := p.compareFinalKeys(ctx, window, progress)
 		isDeleted = append(isDeleted, hasTombstone...)
 		return err
 	})
@@ -70,7 +78,9 @@ func (p *publication) partitionFiles(ctx context.Context) (deletedFiles, otherFi
 }
 
 // compareFinalKeys is partitionFiles for a window. isDeleted corresponds to files.
-func (p *publication) compareFinalKeys(ctx context.Context, files []ManifestFile) (isDeleted []bool, err error) {
+func (p *publication) compareFinalKeys(
+	ctx context.Context, files []ManifestFile, progress *progressCounter,
+) (isDeleted []bool, err error) {
 	isDeleted = make([]bool, len(files))
 	var mutex sync.Mutex
 	var storedFiles []storedFile
@@ -87,7 +97,10 @@ func (p *publication) compareFinalKeys(ctx context.Context, files []ManifestFile
 	}
 	getSize := func(stored *storedFile) int64 { return stored.file.Size }
 	compare := func(ctx context.Context, stored *storedFile) error {
-		return p.compareObject(ctx, stored.file, stored.info)
+		compareFile := func(ctx context.Context, file *ManifestFile, _ func(int64)) error {
+			return p.compareObject(ctx, file, stored.info)
+		}
+		return progress.processFile(ctx, stored.file, compareFile)
 	}
 	return isDeleted, forEachTransfer(ctx, storedFiles, getSize, p.options.Concurrency, compare)
 }
@@ -111,15 +124,29 @@ func (p *publication) storeDeletedFile(ctx context.Context, file *ManifestFile, 
 	return err
 }
 
+// newMonotonicReporter omits the reports of a step that counts the files of the previous one again. It may return nil.
+func newMonotonicReporter(report func(Progress)) func(Progress) {
+	if report == nil {
+		return nil
+	}
+	var latest Progress
+	return func(next Progress) {
+		if (next.DoneBytes >= latest.DoneBytes) && (next.DoneFileCount >= latest.DoneFileCount) {
+			latest = next
+			report(next)
+		}
+	}
+}
+
 // newPartialReporter converts the progress of the files that follow doneFiles to that of the run. It may return nil.
-func (p *publication) newPartialReporter(doneFiles []ManifestFile) func(Progress) {
-	if p.options.Progress == nil {
+func (p *publication) newPartialReporter(report func(Progress), doneFiles []ManifestFile) func(Progress) {
+	if report == nil {
 		return nil
 	}
 	doneBytes := sumSizes(doneFiles)
 	totalBytes := sumSizes(p.manifest.Files)
 	return func(partial Progress) {
-		p.options.Progress(Progress{
+		report(Progress{
 			DoneBytes: doneBytes + partial.DoneBytes, TotalBytes: totalBytes,
 			DoneFileCount: len(doneFiles) + partial.DoneFileCount, TotalFileCount: len(p.manifest.Files),
 		})

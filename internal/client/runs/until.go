@@ -196,6 +196,14 @@ func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
 	if err == nil {
 		err = f.openRunUpload(ctx)
 	}
+	if err != nil {
+		return RunInfo{}, err
+	}
+	// Any upload may replace a member of a recorded state.
+	run, isPublished, err := f.resumeRecordedCommit(ctx)
+	if isPublished {
+		return run, nil
+	}
 	if (err == nil) && !f.marker.hasSeenMarker() {
 		err = f.followDirectory(ctx)
 	}

@@ -33,7 +33,7 @@ func (f *follower) scanFinalDirectory(ctx context.Context) error {
 			return err
 		}
 		interval := max(minScanInterval, 2*time.Since(startTime))
-		f.scan = scan
+		f.scan, f.markerID = scan, f.computeMarkerID(marker)
 		hasChanges := f.setScan(scan)
 		delay := f.computeQuietDelay(marker)
 		if delay <= 0 {

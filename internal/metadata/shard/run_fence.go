@@ -68,8 +68,10 @@ func (t *transaction) applyOpenIntent() *protocol.Error {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"source %x has claimed the intent, and the command has source_id %x", claimedID, sourceID)
 	}
-	if intent == nil {
-		intent = &row.Intent{Index: t.index, Directories: directories}
+	// A new index keeps the previous source from recording a commit of members that the next one replaces.
+	isTakeover := (intent.GetSourceId() != 0) && (intent.SourceId != claimedID)
+	if (intent == nil) || (isTakeover && (t.getRevision() >= protocol.Revision5)) {
+		intent = &row.Intent{Index: t.index, Directories: cmp.Or(intent.GetDirectories(), directories)}
 		timer := &row.Timer{BucketId: t.command.BucketId, Key: t.command.Key, IntentIndex: t.index}
 		t.startTimer(queueStageTimers, t.state.ShardTimeMs, t.index, timer)
 	}
@@ -275,6 +277,7 @@ func (t *transaction) closeCommittedIntent() {
 	isCommitted := t.result.Outcome.GetVersion() == t.index
 	if t.requiresIntent() && isCommitted && (t.getRevision() >= protocol.Revision3) {
 		t.deleteIntent()
+		t.closeRecordedRunUploads()
 	}
 }
 

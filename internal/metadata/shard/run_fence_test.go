@@ -124,8 +124,15 @@ func TestIdleClaimPassesToAnotherSource(t *testing.T) {
 	require.True(t, fence.IsClaimIdle)
 	require.True(t, fence.HasIntent, "an expiry must still keep the files")
 	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(protocol.InPlaceSourceID))
-	r.requireSuccess(newClaim(3))
+	nextIndex := r.requireSuccess(newClaim(3)).IntentIndex
 	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(1))
+	r.requireOutcome(protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED, r.newManifestPut(index))
+	r.requireOutcome(kindCommitted, r.newManifestPut(nextIndex))
+
+	r = newReplicaAtRevision(t, protocol.Revision4)
+	index = r.requireSuccess(newClaim(1)).IntentIndex
+	r.advanceTime(2 * timeoutMs)
+	r.requireSuccess(newClaim(3))
 	r.requireOutcome(kindCommitted, r.newManifestPut(index))
 
 	r = newReplicaAtRevision(t, protocol.Revision3)

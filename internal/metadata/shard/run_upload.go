@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -51,7 +52,9 @@ func validateRunUpload(command *protocol.Command) error {
 				name.GetPrefix(), key)
 		}
 	}
-	return validateLength("owner_key_id", len(name.OwnerKeyId), protocol.MaxKeyBytes)
+	return cmp.Or(
+		validateLength("owner_key_id", len(name.OwnerKeyId), protocol.MaxKeyBytes), validateRecordChunk(command),
+	)
 }
 
 // createsMember requires a CreateUpload. Earlier replicas ignore its run_upload.
@@ -117,12 +120,15 @@ func (t *transaction) findRunUpload() *row.RunUpload {
 func (t *transaction) renewRunUpload() uint64 {
 	bucketID := t.command.BucketId
 	name := t.command.RunUpload
+	usesStageTimeout := name.UsesStageTimeout && (t.getRevision() >= protocol.Revision5)
 	runUpload := t.findRunUpload()
 	if runUpload == nil {
 		runUpload = &row.RunUpload{Name: name, Id: t.index, CreatedUnixMs: t.command.LeaderUnixMs}
+		runUpload.UsesStageTimeout = usesStageTimeout
 		timer := &row.Timer{BucketId: bucketID, RunUpload: name, RunUploadId: t.index}
-		t.startTimer(queueMultipartTimers, t.state.ShardTimeMs, t.index, timer)
+		t.startTimer(selectTimerQueue(runUpload), t.state.ShardTimeMs, t.index, timer)
 	}
+	runUpload.UsesStageTimeout = runUpload.UsesStageTimeout && usesStageTimeout
 	runUpload.LastActiveMs = t.state.ShardTimeMs
 	runUpload.ActiveUnixMs = t.command.LeaderUnixMs
 	t.setRow(t.makeRunUploadKey(bucketID, name), runUpload)
@@ -130,10 +136,21 @@ func (t *transaction) renewRunUpload() uint64 {
 	return runUpload.Id
 }
 
+func selectTimerQueue(runUpload *row.RunUpload) queue {
+	if runUpload.UsesStageTimeout {
+		return queueStageTimers
+	}
+	return queueMultipartTimers
+}
+
 // closeRunUpload hides the members at once, since no later run upload has the same ID. Ticks then release them.
 func (t *transaction) closeRunUpload(bucketID protocol.BucketID, runUpload *row.RunUpload) {
 	t.deleteRow(t.makeRunUploadKey(bucketID, runUpload.Name))
-	t.queueRelease(runUpload.Id, rowKey{memberReleaseTag}.addBucketID(bucketID))
+	suffix := rowKey{memberReleaseTag}.addBucketID(bucketID)
+	t.queueRelease(runUpload.Id, suffix)
+	if runUpload.HasRecordChunks {
+		t.queueRelease(runUpload.Id|recordChunkFlag, suffix)
+	}
 }
 
 // closeRunUploads closes the run uploads below rows that were created before endIndex.
@@ -147,12 +164,16 @@ func (t *transaction) closeRunUploads(rows rowKey, endIndex uint64) {
 }
 
 // expireRunUploadTimer closes the timer's run upload if it has been idle since before activeSinceMs.
-func (t *transaction) expireRunUploadTimer(timer *row.Timer, activeSinceMs uint64) {
+// A timer moves to the other queue if the timeout has changed.
+func (t *transaction) expireRunUploadTimer(queue queue, timer *row.Timer, activeSinceMs uint64) {
 	runUpload := t.getRunUpload(timer.BucketId, timer.RunUpload)
 	switch {
 	case runUpload.GetId() != timer.RunUploadId:
+	case queue != selectTimerQueue(runUpload):
+		// The cursor of that queue may have passed LastActiveMs.
+		t.startTimer(selectTimerQueue(runUpload), t.state.ShardTimeMs, runUpload.Id, timer)
 	case runUpload.LastActiveMs >= activeSinceMs:
-		t.startTimer(queueMultipartTimers, runUpload.LastActiveMs, runUpload.Id, timer)
+		t.startTimer(queue, runUpload.LastActiveMs, runUpload.Id, timer)
 	default:
 		t.closeRunUpload(timer.BucketId, runUpload)
 	}
@@ -162,6 +183,9 @@ func (t *transaction) applyRenewRunUpload(renewal *protocol.RenewRunUpload) *pro
 	err := t.checkBucket()
 	if err != nil {
 		return err
+	}
+	if (renewal.RecordChunk != nil) && (t.getRevision() >= protocol.Revision5) {
+		return t.addRecordChunk(renewal.RecordChunk)
 	}
 	runUploadID := t.renewRunUpload()
 	for _, key := range renewal.DroppedKeys {
@@ -280,7 +304,7 @@ func (t *transaction) applyCommitMembers(pack *protocol.CommitPack) *protocol.Er
 		}
 	}
 	isClosable := (lastCommittedKey != "") && (runUpload != nil) && (t.getRevision() >= protocol.Revision5)
-	if isClosable && !t.hasMembers(runUploadID, lastCommittedKey) {
+	if isClosable && !runUpload.HasRecordChunks && !t.hasMembers(runUploadID, lastCommittedKey) {
 		// That spares the publisher an AbortRunUpload, and leaves nothing to release.
 		t.deleteRow(t.makeRunUploadKey(t.command.BucketId, runUpload.Name))
 		t.result.RunUploadId = runUploadID

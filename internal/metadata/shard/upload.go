@@ -180,7 +180,7 @@ func (t *transaction) expireTimers(queue queue, timeoutMs uint64) {
 			return true
 		}
 		if timer.RunUploadId != 0 {
-			t.expireRunUploadTimer(timer, activeSinceMs)
+			t.expireRunUploadTimer(queue, timer, activeSinceMs)
 			return true
 		}
 		if len(timer.UploadId) == 0 {

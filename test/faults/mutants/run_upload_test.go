@@ -6,6 +6,7 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 	const (
 		shardPackage = "./internal/metadata/shard"
 		shardPath    = "internal/metadata/shard/run_upload.go"
+		recordPath   = "internal/metadata/shard/commit_record.go"
 		statePath    = "internal/base/localfile/state.go"
 		stagedPath   = runsDirectory + "publish_staged.go"
 		untilPath    = runsDirectory + "until.go"
@@ -84,6 +85,14 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 		"unanswered-commit": {
 			substitution{untilPath, "if (err != nil) && (len(f.unansweredCommits) > 0) {", "if false {"},
 			"./client", "TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit",
+		},
+		"record-needs-intent": {
+			substitution{recordPath, "!isOpen || (intent.Index != chunk.IntentIndex)", "!isOpen"},
+			shardPackage, "TestCommitRecordsOfAPrefixAgree",
+		},
+		"records-agree": {
+			substitution{recordPath, "if hasOtherFiles && (", "if hasOtherFiles && false && ("},
+			shardPackage, "TestCommitRecordsOfAPrefixAgree",
 		},
 		"staging-without-deletes": {
 			substitution{stagedPath, "(!mayDelete || p.isWriteOnce())", "mayDelete && false"},

@@ -1672,8 +1672,14 @@ type RunUpload struct {
 	LastActiveMs  uint64 `protobuf:"varint,3,opt,name=last_active_ms,json=lastActiveMs,proto3" json:"last_active_ms,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	ActiveUnixMs  int64  `protobuf:"varint,5,opt,name=active_unix_ms,json=activeUnixMs,proto3" json:"active_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From Revision5, in the shard of the run's manifest.
+	CommitRecord *protocol.CommitRecord `protobuf:"bytes,6,opt,name=commit_record,json=commitRecord,proto3" json:"commit_record,omitempty"`
+	// Set once any chunk of a commit record has been stored.
+	HasRecordChunks bool `protobuf:"varint,7,opt,name=has_record_chunks,json=hasRecordChunks,proto3" json:"has_record_chunks,omitempty"`
+	// From Revision5: every command has had RunUploadName.uses_stage_timeout. That field of name has no meaning.
+	UsesStageTimeout bool `protobuf:"varint,8,opt,name=uses_stage_timeout,json=usesStageTimeout,proto3" json:"uses_stage_timeout,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RunUpload) Reset() {
@@ -1739,6 +1745,27 @@ func (x *RunUpload) GetActiveUnixMs() int64 {
 		return x.ActiveUnixMs
 	}
 	return 0
+}
+
+func (x *RunUpload) GetCommitRecord() *protocol.CommitRecord {
+	if x != nil {
+		return x.CommitRecord
+	}
+	return nil
+}
+
+func (x *RunUpload) GetHasRecordChunks() bool {
+	if x != nil {
+		return x.HasRecordChunks
+	}
+	return false
+}
+
+func (x *RunUpload) GetUsesStageTimeout() bool {
+	if x != nil {
+		return x.UsesStageTimeout
+	}
+	return false
 }
 
 // Member is a file of a run upload. It has either upload_id, or content with at most one of inline_data and span.
@@ -2278,13 +2305,16 @@ const file_row_proto_rawDesc = "" +
 	"\n" +
 	"created_ms\x18\xe6\x01 \x01(\x04H\x00R\tcreatedMs\x88\x01\x01\x12\x1c\n" +
 	"\tis_member\x18\x90\x03 \x01(\bR\bisMemberB\r\n" +
-	"\v_created_ms\"\xbb\x01\n" +
+	"\v_created_ms\"\xd1\x02\n" +
 	"\tRunUpload\x12*\n" +
 	"\x04name\x18\x01 \x01(\v2\x16.cpstore.RunUploadNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12$\n" +
 	"\x0elast_active_ms\x18\x03 \x01(\x04R\flastActiveMs\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12$\n" +
-	"\x0eactive_unix_ms\x18\x05 \x01(\x03R\factiveUnixMs\"\x94\x01\n" +
+	"\x0eactive_unix_ms\x18\x05 \x01(\x03R\factiveUnixMs\x12:\n" +
+	"\rcommit_record\x18\x06 \x01(\v2\x15.cpstore.CommitRecordR\fcommitRecord\x12*\n" +
+	"\x11has_record_chunks\x18\a \x01(\bR\x0fhasRecordChunks\x12,\n" +
+	"\x12uses_stage_timeout\x18\b \x01(\bR\x10usesStageTimeout\"\x94\x01\n" +
 	"\x06Member\x12)\n" +
 	"\acontent\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\acontent\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
@@ -2364,7 +2394,8 @@ var file_row_proto_goTypes = []any{
 	(*protocol.Outcome)(nil),         // 28: cpstore.Outcome
 	(*protocol.Upload)(nil),          // 29: cpstore.Upload
 	(*protocol.RunUploadName)(nil),   // 30: cpstore.RunUploadName
-	(*protocol.DirectorySet)(nil),    // 31: cpstore.DirectorySet
+	(*protocol.CommitRecord)(nil),    // 31: cpstore.CommitRecord
+	(*protocol.DirectorySet)(nil),    // 32: cpstore.DirectorySet
 }
 var file_row_proto_depIdxs = []int32{
 	4,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
@@ -2385,15 +2416,16 @@ var file_row_proto_depIdxs = []int32{
 	28, // 15: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
 	29, // 16: cpstore.row.Upload.upload:type_name -> cpstore.Upload
 	30, // 17: cpstore.row.RunUpload.name:type_name -> cpstore.RunUploadName
-	25, // 18: cpstore.row.Member.content:type_name -> cpstore.Object
-	27, // 19: cpstore.row.Member.span:type_name -> cpstore.Span
-	31, // 20: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
-	30, // 21: cpstore.row.Timer.run_upload:type_name -> cpstore.RunUploadName
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	31, // 18: cpstore.row.RunUpload.commit_record:type_name -> cpstore.CommitRecord
+	25, // 19: cpstore.row.Member.content:type_name -> cpstore.Object
+	27, // 20: cpstore.row.Member.span:type_name -> cpstore.Span
+	32, // 21: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
+	30, // 22: cpstore.row.Timer.run_upload:type_name -> cpstore.RunUploadName
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }

@@ -564,6 +564,8 @@ func (m *RunUpload) CloneVT() *RunUpload {
 	r.LastActiveMs = m.LastActiveMs
 	r.CreatedUnixMs = m.CreatedUnixMs
 	r.ActiveUnixMs = m.ActiveUnixMs
+	r.HasRecordChunks = m.HasRecordChunks
+	r.UsesStageTimeout = m.UsesStageTimeout
 	if rhs := m.Name; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *protocol.RunUploadName
@@ -571,6 +573,13 @@ func (m *RunUpload) CloneVT() *RunUpload {
 			r.Name = vtpb.CloneVT()
 		} else {
 			r.Name = proto.Clone(rhs).(*protocol.RunUploadName)
+		}
+	}
+	if rhs := m.CommitRecord; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.CommitRecord }); ok {
+			r.CommitRecord = vtpb.CloneVT()
+		} else {
+			r.CommitRecord = proto.Clone(rhs).(*protocol.CommitRecord)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -1488,6 +1497,21 @@ func (this *RunUpload) EqualVT(that *RunUpload) bool {
 		return false
 	}
 	if this.ActiveUnixMs != that.ActiveUnixMs {
+		return false
+	}
+	if equal, ok := interface{}(this.CommitRecord).(interface {
+		EqualVT(*protocol.CommitRecord) bool
+	}); ok {
+		if !equal.EqualVT(that.CommitRecord) {
+			return false
+		}
+	} else if !proto.Equal(this.CommitRecord, that.CommitRecord) {
+		return false
+	}
+	if this.HasRecordChunks != that.HasRecordChunks {
+		return false
+	}
+	if this.UsesStageTimeout != that.UsesStageTimeout {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3195,6 +3219,48 @@ func (m *RunUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsesStageTimeout {
+		i--
+		if m.UsesStageTimeout {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.HasRecordChunks {
+		i--
+		if m.HasRecordChunks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.CommitRecord != nil {
+		if vtmsg, ok := interface{}(m.CommitRecord).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.CommitRecord)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.ActiveUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveUnixMs))
 		i--
@@ -4246,6 +4312,22 @@ func (m *RunUpload) SizeVT() (n int) {
 	}
 	if m.ActiveUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveUnixMs))
+	}
+	if m.CommitRecord != nil {
+		if size, ok := interface{}(m.CommitRecord).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.CommitRecord)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasRecordChunks {
+		n += 2
+	}
+	if m.UsesStageTimeout {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8164,6 +8246,90 @@ func (m *RunUpload) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommitRecord == nil {
+				m.CommitRecord = &protocol.CommitRecord{}
+			}
+			if unmarshal, ok := interface{}(m.CommitRecord).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.CommitRecord); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecordChunks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecordChunks = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesStageTimeout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesStageTimeout = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,345 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+const interruptionStageTimeout = 10 * time.Second
+
+func useInterruptionStageTimeout(options *simcluster.Options) {
+	options.Settings.StageTimeout.Duration = interruptionStageTimeout
+}
+
+// runAtEachRequest is for tests that publish once for each request of a publish.
+func runAtEachRequest(t *testing.T, test func(t *testing.T, f *fixture)) {
+	if testing.Short() {
+		t.Skip("publishes dozens of runs")
+	}
+	runInConfiguredCluster(t, useInterruptionStageTimeout, test)
+}
+
+// generateSpreadRun returns a run with new content, and files in every shard. With hasLargeFile, one is an upload.
+func generateSpreadRun(hasLargeFile bool) fstest.MapFS {
+	run := fstest.MapFS{}
+	for index := range 8 {
+		run[fmt.Sprint("image.t", index)] = &fstest.MapFile{Data: testutil.GenerateBytes(1000 + index)}
+	}
+	if hasLargeFile {
+		run["reads"] = &fstest.MapFile{Data: testutil.GenerateBytes(1 << 20)}
+	}
+	return run
+}
+
+// interruptedPublish is a Publish that interrupt has stopped before one of its requests.
+type interruptedPublish struct {
+	publisher
+	host, prefix, directory string
+	files                   fstest.MapFS
+	// sentRequests are those before the interruption. isInterrupted is false if the call has ended first.
+	sentRequests  []sentRequest
+	isInterrupted bool
+}
+
+// interruptionTest publishes with one access key. Each call has its own host and prefix.
+type interruptionTest struct {
+	*fixture
+	bucket               string
+	accessKey, secretKey string
+	options              client.PublishOptions
+}
+
+func (f *fixture) newInterruptionTest(name string, grant admin.Grant) *interruptionTest {
+	if grant.Bucket == writeOnceBucket {
+		err := f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true})
+		require.True(f.t, (err == nil) || errors.Is(err, client.ErrBucketExists), err)
+	}
+	key, err := admin.CreateKey(f.ctx, f.NewRouter("admin"), name, false, []admin.Grant{grant})
+	require.NoError(f.t, err)
+	return &interruptionTest{fixture: f, bucket: grant.Bucket, accessKey: key.ID, secretKey: key.Secret}
+}
+
+func (i *interruptionTest) newPublisherClient(host string) (*client.Client, *requestRecorder) {
+	config := i.NewClientConfig(host)
+	config.AccessKey, config.SecretKey, config.Timeout = i.accessKey, i.secretKey, time.Hour
+	return i.recordRequests(config)
+}
+
+// interruptPublish returns once it has called interrupt with the host, before the request with requestIndex.
+func (i *interruptionTest) interruptPublish(
+	files fstest.MapFS, requestIndex int, interrupt func(host string),
+) *interruptedPublish {
+	p := &interruptedPublish{files: files, directory: writeRun(i.t, files), prefix: fmt.Sprint("run-", requestIndex)}
+	p.host = "publisher-" + p.prefix
+	if i.options.Until != "" {
+		writeMarker(i.t, p.directory)
+		files[instrument.MarkerName] = &fstest.MapFile{}
+	}
+	store, recorder := i.newPublisherClient(p.host)
+	stopped := make(chan bool, 2)
+	recorder.beforeRequest = func(requestCount int) {
+		if requestCount == requestIndex {
+			p.sentRequests = recorder.requests
+			interrupt(p.host)
+			stopped <- true
+		}
+	}
+	var ctx context.Context
+	ctx, p.cancel = context.WithCancel(i.ctx)
+	p.done.Go(func() {
+		p.run, p.err = store.Publish(ctx, p.directory, i.bucket, p.prefix, i.options)
+		_ = store.Close()
+		stopped <- false
+	})
+	p.isInterrupted = <-stopped
+	return p
+}
+
+// killAtEachRequest returns one killed publish for each request that a whole one sends.
+func (i *interruptionTest) killAtEachRequest() (killed []*interruptedPublish) {
+	for requestIndex := 0; ; requestIndex++ {
+		p := i.interruptPublish(generateSpreadRun(true), requestIndex, i.Network.Crash)
+		p.stopPublisher()
+		if !p.isInterrupted {
+			require.NoError(i.t, p.err)
+			return killed
+		}
+		killed = append(killed, p)
+	}
+}
+
+// requireStoredRun requires that the run of prefix holds expected.
+func (i *interruptionTest) requireStoredRun(prefix string, expected fstest.MapFS) {
+	directory := i.t.TempDir()
+	_, err := i.store.Download(i.ctx, i.bucket, prefix, directory, client.DownloadOptions{})
+	require.NoError(i.t, err, prefix)
+	requireRun(i.t, expected, directory)
+}
+
+func rewriteFiles(t *testing.T, directory string, files fstest.MapFS) {
+	require.NoError(t, instrument.WaitForClockTick(directory))
+	for name, file := range files {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), file.Data, 0o600))
+	}
+}
+
+func TestKilledPublishIsFinishedAfterEveryFileHasChanged(t *testing.T) {
+	for name, test := range map[string]struct {
+		grant admin.Grant
+		until string
+		// hasNewMarker lets the directory hold the next run.
+		hasNewMarker bool
+	}{
+		"create grant": {grant: readCreateGrant},
+		"write-once":   {grant: admin.Grant{Bucket: writeOnceBucket, CanRead: true, CanWrite: true}},
+		"until":        {grant: admin.Grant{Bucket: writeOnceBucket, CanCreate: true}, until: instrument.MarkerName},
+		"next run":     {grant: readCreateGrant, until: instrument.MarkerName, hasNewMarker: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachRequest(t, func(t *testing.T, f *fixture) {
+				i := f.newInterruptionTest("sequencer", test.grant)
+				i.options.Until = test.until
+				killed := i.killAtEachRequest()
+				time.Sleep(3 * interruptionStageTimeout)
+				store, _ := i.newPublisherClient("retry")
+				finishedCount := 0
+				for _, p := range killed {
+					_, err := f.store.Stat(f.ctx, i.bucket, p.prefix+"/manifest.json")
+					if err == nil {
+						i.requireStoredRun(p.prefix, p.files)
+						continue
+					}
+					changed := generateSpreadRun(true)
+					if test.hasNewMarker {
+						require.NoError(t, os.Remove(filepath.Join(p.directory, instrument.MarkerName)))
+					}
+					rewriteFiles(t, p.directory, changed)
+					if test.until != "" {
+						writeMarker(t, p.directory)
+						changed[instrument.MarkerName] = &fstest.MapFile{}
+					}
+					var warnings error
+					options := i.options
+					options.OnWarning = func(err error) { warnings = errors.Join(warnings, err) }
+					_, err = store.Publish(f.ctx, p.directory, i.bucket, p.prefix, options)
+					switch {
+					case errors.Is(warnings, client.ErrFileChanged):
+						require.NoError(t, err)
+						require.False(t, test.hasNewMarker)
+						require.ErrorContains(t, warnings, "reads")
+					case err == nil:
+						i.requireStoredRun(p.prefix, changed)
+						continue
+					default:
+						require.ErrorIs(t, err, client.ErrPreconditionFailed)
+						require.True(t, (test.until == "") || test.hasNewMarker, err)
+					}
+					i.requireStoredRun(p.prefix, p.files)
+					finishedCount++
+				}
+				require.Greater(t, finishedCount, 3)
+				require.Empty(t, f.listRunUploads(i.bucket))
+			})
+		})
+	}
+}
+
+func TestPublishThatIsKilledBeforeItsCommitReturnsItsSpace(t *testing.T) {
+	runAtEachRequest(t, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		killed := i.killAtEachRequest()
+		time.Sleep(3 * interruptionStageTimeout)
+		store, _ := i.newPublisherClient("retry")
+		stagedCount := 0
+		for _, p := range killed {
+			if countRequests(p.sentRequests, "RenewRunUpload") == 0 {
+				infos, err := f.store.ListRunUploads(f.ctx, bucket, p.prefix+"/")
+				require.NoError(t, err)
+				require.Empty(t, infos)
+				stagedCount += min(1, countRequests(p.sentRequests, "StagePack", "FinishPart"))
+			}
+			_, err := store.Publish(f.ctx, p.directory, bucket, p.prefix, client.PublishOptions{})
+			require.NoError(t, err)
+			i.requireStoredRun(p.prefix, p.files)
+		}
+		require.Positive(t, stagedCount)
+		require.Empty(t, f.listRunUploads(bucket))
+	})
+}
+
+func TestSlowPublishKeepsItsMembers(t *testing.T) {
+	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
+		store, recorder := f.newRecordedClient("publisher", readCreateGrant)
+		pauseOnce := sync.OnceFunc(func() { time.Sleep(4 * interruptionStageTimeout) })
+		options := client.PublishOptions{Progress: func(progress client.Progress) {
+			if progress.DoneFileCount == progress.TotalFileCount {
+				pauseOnce()
+			}
+		}}
+		_, err := store.Publish(f.ctx, writeRun(t, newRunFiles("reads", "ACGT")), bucket, "run", options)
+		require.NoError(t, err)
+		require.Equal(t, 1, countRequests(recorder.takeRequests(), "StagePack"))
+	})
+}
+
+// The first publisher stalls before each request in turn. It continues at another point of the second one each time.
+func TestStalledPublisherAndItsSuccessorDoNotBothFail(t *testing.T) {
+	for name, test := range map[string]struct {
+		grant       admin.Grant
+		hasOtherKey bool
+	}{
+		"write grant":  {grant: readWriteGrant},
+		"create grant": {grant: readCreateGrant},
+		"other key":    {grant: admin.Grant{Bucket: writeOnceBucket, CanCreate: true}, hasOtherKey: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachRequest(t, func(t *testing.T, f *fixture) {
+				first := f.newInterruptionTest("first", test.grant)
+				second := first
+				if test.hasOtherKey {
+					second = f.newInterruptionTest("second", test.grant)
+				}
+				for requestIndex, isInterrupted := 0, true; isInterrupted; requestIndex++ {
+					isInterrupted = first.racePublishers(second, requestIndex)
+				}
+				time.Sleep(3 * interruptionStageTimeout)
+				require.Empty(t, f.listRunUploads(first.bucket))
+			})
+		})
+	}
+}
+
+// racePublishers stalls a publish at requestIndex, until one of second has stored some files or has ended.
+func (i *interruptionTest) racePublishers(second *interruptionTest, requestIndex int) (isInterrupted bool) {
+	stalled := i.interruptPublish(generateSpreadRun(false), requestIndex, i.Network.Stall)
+	if !stalled.isInterrupted {
+		require.NoError(i.t, stalled.err)
+		return false
+	}
+	resume := sync.OnceFunc(func() {
+		i.Network.Resume(stalled.host)
+		time.Sleep(time.Second)
+	})
+	options := client.PublishOptions{Concurrency: 1, Progress: func(progress client.Progress) {
+		if progress.DoneFileCount > requestIndex%4 {
+			resume()
+		}
+	}}
+	files := generateSpreadRun(false)
+	store, _ := second.newPublisherClient("successor-" + stalled.prefix)
+	_, err := store.Publish(i.ctx, writeRun(i.t, files), i.bucket, stalled.prefix, options)
+	require.NoError(i.t, store.Close())
+	resume()
+	stalled.done.Wait()
+	refusal := stalled.err
+	if err != nil {
+		require.NoError(i.t, stalled.err, "request %d; the successor has failed with %v", requestIndex, err)
+		files, refusal = stalled.files, err
+	}
+	require.ErrorIs(i.t, refusal, client.ErrPreconditionFailed)
+	i.requireStoredRun(stalled.prefix, files)
+	return true
+}
+
+func TestAbortAtAnyRequestDoesNotBlockAWriteOncePrefix(t *testing.T) {
+	runAtEachRequest(t, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", admin.Grant{Bucket: writeOnceBucket, CanCreate: true})
+		i.options.Until = instrument.MarkerName
+		for requestIndex, isInterrupted := 0, true; isInterrupted; requestIndex++ {
+			p := i.interruptPublish(generateSpreadRun(true), requestIndex, f.Network.Stall)
+			isInterrupted = p.isInterrupted
+			info := client.RunUploadInfo{Bucket: i.bucket, Prefix: p.prefix + "/", Owner: i.accessKey}
+			require.NoError(t, f.store.AbortRunUpload(f.ctx, info))
+			f.Network.Resume(p.host)
+			p.done.Wait()
+			require.NoError(t, p.err)
+			i.requireStoredRun(p.prefix, p.files)
+		}
+	})
+}
+
+func TestCommitRecordOfSeveralChunksIsFinished(t *testing.T) {
+	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		directory := t.TempDir()
+		for range 600 {
+			name := fmt.Sprintf("%x", testutil.GenerateBytes(120))
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+		}
+		store, recorder := i.newPublisherClient("publisher")
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		recorder.beforeRequest = func(int) {
+			if countRequests(recorder.requests, "CommitMembers") > 0 {
+				f.Network.Crash("publisher")
+				cancel()
+			}
+		}
+		options := client.PublishOptions{Digests: client.DigestSelection{MD5: true}}
+		_, err := store.Publish(ctx, directory, bucket, "run", options)
+		require.ErrorIs(t, err, context.Canceled)
+		require.Greater(t, countRequests(recorder.takeRequests(), "RenewRunUpload"), 3, "one for each shard")
+
+		store, _ = i.newPublisherClient("retry")
+		_, err = store.Publish(f.ctx, writeRun(t, newRunFiles("other", "ACGT")), bucket, "run", client.PublishOptions{})
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		run, err := f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{Directory: directory})
+		require.NoError(t, err)
+		require.NotEmpty(t, run.Manifest.Files[0].MD5)
+	})
+}

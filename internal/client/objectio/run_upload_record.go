@@ -1,0 +1,166 @@
+package objectio
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxConcurrentRecordChunks bounds the chunks of a commit record in flight. They all go to one shard.
+const maxConcurrentRecordChunks = 16
+
+// SupportsCommitRecords requires that a bucket has been resolved.
+func (c *Client) SupportsCommitRecords() bool {
+	return c.GetSettings().GetEffectiveRevision() >= protocol.Revision5
+}
+
+func (u *RunUpload) getManifestShardID() protocol.ShardID {
+	return u.getShardID(u.target.Key + runfence.ManifestName)
+}
+
+// forEachChunk calls visit concurrently for the indexes from start to end, exclusive, and returns its first error.
+func forEachChunk(ctx context.Context, start, end uint32, visit func(context.Context, uint32) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRecordChunks)
+	for index := start; index < end; index++ {
+		group.Go(func() error { return visit(ctx, index) })
+	}
+	return group.Wait()
+}
+
+// RecordCommit stores content with the parts of the members, and has every shard keep those for multipart_timeout.
+// filesHash is that of CommitRecord. It fails with ErrNotFound if intent has ended, and with
+// ErrPreconditionFailed if another access key has recorded other files. Only ForgetLostMembers may run beside it.
+func (u *RunUpload) RecordCommit(
+	ctx context.Context, content *protocol.CommitRecordContent, filesHash uint64, intent Condition,
+) error {
+	content.Uploads = u.describeUploads()
+	encoded, err := content.MarshalVT()
+	if err != nil {
+		return err
+	}
+	chunks := slices.Collect(slices.Chunk(encoded, protocol.RecordChunkBytes))
+	checksum := xxh3.Hash128(encoded).Bytes()
+	record := &protocol.CommitRecord{Checksum: checksum[:], ChunkCount: uint32(len(chunks)), FilesHash: filesHash}
+	manifestShardID := u.getManifestShardID()
+	sendChunk := func(ctx context.Context, index uint32) (uint64, error) {
+		chunk := &protocol.CommitRecordChunk{
+			Record: record, Index: index, Data: chunks[index], IntentIndex: intent.intentIndex,
+		}
+		return u.extendTimeout(ctx, manifestShardID, chunk)
+	}
+	var renewer errgroup.Group
+	renewer.Go(func() error {
+		return forEachShard(ctx, u.listUsedShards(), func(ctx context.Context, shardID protocol.ShardID) (err error) {
+			if u.usesStageTimeout && (shardID != manifestShardID) {
+				_, err = u.extendTimeout(ctx, shardID, nil)
+			}
+			return err
+		})
+	})
+	lastIndex := record.ChunkCount - 1
+	err = forEachChunk(ctx, 0, lastIndex, func(ctx context.Context, index uint32) error {
+		_, err := sendChunk(ctx, index)
+		return err
+	})
+	if err == nil {
+		u.recordedID, err = sendChunk(ctx, lastIndex)
+	}
+	return u.target.wrapError("record the commit of", cmp.Or(err, renewer.Wait()))
+}
+
+// extendTimeout renews the run upload of a shard for multipart_timeout, and returns its ID. chunk may be nil.
+func (u *RunUpload) extendTimeout(
+	ctx context.Context, shardID protocol.ShardID, chunk *protocol.CommitRecordChunk,
+) (runUploadID uint64, _ error) {
+	return u.proposeCommand(ctx, shardID, u.target.Key, &protocol.Command{
+		RunUpload: &protocol.RunUploadName{Prefix: u.target.Key},
+		Operation: &protocol.Command_RenewRunUpload{RenewRunUpload: &protocol.RenewRunUpload{RecordChunk: chunk}},
+	})
+}
+
+// ForgetRecordedShard follows the commit of the manifest, which has closed the run upload that holds the record.
+func (u *RunUpload) ForgetRecordedShard() { u.recordClosing(u.getManifestShardID(), u.recordedID) }
+
+func (u *RunUpload) describeUploads() (uploads []*protocol.RecordedUpload) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for key, upload := range u.uploads {
+		uploads = append(uploads, &protocol.RecordedUpload{
+			Key: key, PartCount: uint32(len(upload.contentParts)), PartsChecksum: hashParts(upload.contentParts),
+		})
+	}
+	return uploads
+}
+
+// hashParts returns RecordedUpload.parts_checksum. An element of parts may be nil.
+func hashParts(parts []*protocol.Part) []byte {
+	var encoded []byte
+	for _, part := range parts {
+		encoded = append(binary.BigEndian.AppendUint64(encoded, part.GetSize()), part.GetChecksum()...)
+	}
+	checksum := xxh3.Hash128(encoded).Bytes()
+	return checksum[:]
+}
+
+// ReadCommitRecord returns nil if the run upload has no record, or loses it during the call.
+func (u *RunUpload) ReadCommitRecord(ctx context.Context) (*protocol.CommitRecordContent, error) {
+	readChunk := func(ctx context.Context, index uint32) (*protocol.ListMembersResponse, error) {
+		request := u.newListMembersRequest()
+		request.ShardId, request.RecordChunkIndex = u.getManifestShardID(), &index
+		response := &protocol.ListMembersResponse{}
+		return response, u.client.queryQueuedShard(
+			ctx, u.target.bucketID, request.ShardId, protocol.Method_LIST_MEMBERS, request, response)
+	}
+	first, err := readChunk(ctx, 0)
+	record := first.CommitRecord
+	if (err != nil) || (record.GetChunkCount() == 0) {
+		return nil, err
+	}
+	chunks := make([][]byte, min(record.ChunkCount, protocol.MaxRecordChunkCount))
+	chunks[0] = first.RecordChunk
+	err = forEachChunk(ctx, 1, uint32(len(chunks)), func(ctx context.Context, index uint32) error {
+		response, err := readChunk(ctx, index)
+		chunks[index] = response.RecordChunk
+		return err
+	})
+	encoded := slices.Concat(chunks...)
+	checksum := xxh3.Hash128(encoded).Bytes()
+	if (err != nil) || !bytes.Equal(checksum[:], record.Checksum) {
+		return nil, err
+	}
+	content := &protocol.CommitRecordContent{}
+	return content, content.UnmarshalVT(encoded)
+}
+
+// RestoreUpload gives the member of recorded.Key the content of its record, if it still has the recorded parts.
+func (u *RunUpload) RestoreUpload(ctx context.Context, recorded *protocol.RecordedUpload, content Content) (err error) {
+	member, _ := u.getMember(recorded.Key)
+	if member.uploadID == nil {
+		return nil
+	}
+	member.parts, err = u.client.listFinishedParts(ctx, u.makeTarget(recorded.Key), member.uploadID, "")
+	if errors.Is(err, ErrUploadNotFound) {
+		return nil
+	}
+	if (err != nil) || (recorded.PartCount == 0) || (int(recorded.PartCount) > len(member.parts)) {
+		return err
+	}
+	for index := range recorded.PartCount {
+		member.contentParts = append(member.contentParts, member.parts[index+1])
+	}
+	if bytes.Equal(hashParts(member.contentParts), recorded.PartsChecksum) {
+		member.content = content
+		u.setMember(recorded.Key, member)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func newRecordChunk(owner string, filesHash, intentIndex uint64) *protocol.Command {
+	record := &protocol.CommitRecord{Checksum: make([]byte, recordChecksumSize), ChunkCount: 1, FilesHash: filesHash}
+	chunk := &protocol.CommitRecordChunk{Record: record, Data: []byte("content"), IntentIndex: intentIndex}
+	command := addRunUpload(newCommand(testRunPrefix, &protocol.RenewRunUpload{RecordChunk: chunk}))
+	command.RunUpload.OwnerKeyId = owner
+	return command
+}
+
+func TestCommitRecordsOfAPrefixAgreeAndEndWithItsManifest(t *testing.T) {
+	r := newReplica(t)
+	intentIndex := r.requireSuccess(newCommand(manifestKey, &protocol.OpenIntent{})).IntentIndex
+	r.stageMembers("run/a")
+	r.requireRefusal(protocol.Code_NOT_FOUND, newRecordChunk("owner", 1, intentIndex+1))
+	runUploadID := r.requireSuccess(newRecordChunk("owner", 1, intentIndex)).RunUploadId
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newRecordChunk("other", 2, intentIndex))
+	r.requireSuccess(newRecordChunk("other", 1, intentIndex))
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newRecordChunk("owner", 2, intentIndex))
+
+	r.requireMemberOutcomes(r.newCommitMembers("run/a"), kindCommitted)
+	require.Equal(t, runUploadID, r.renewRunUpload(), "the record outlives the last member")
+	r.requireOutcome(kindCommitted, r.newManifestPut(intentIndex))
+	require.Greater(t, r.renewRunUpload(), runUploadID)
+	for _, key := range []string{"run/a", manifestKey} {
+		r.requireOutcome(kindCommitted, r.newDelete(key))
+	}
+	r.requireNoLeak()
+}
+
+func TestRunUploadHasStageTimeoutWhileEveryCommandAsksForIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		revision           uint32
+		isExtended, isKept bool
+	}{
+		"idle":              {revision: protocol.Revision5},
+		"extended":          {revision: protocol.Revision5, isExtended: true, isKept: true},
+		"previous revision": {revision: protocol.Revision4, isKept: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReplicaAtRevision(t, test.revision)
+			stage := func(key string) *protocol.Stripe {
+				command := r.newStagePack(key)
+				command.RunUpload.UsesStageTimeout = true
+				r.requireSuccess(command)
+				return command.GetPack().Stripe
+			}
+			stripe := stage("run/a")
+			if test.isExtended {
+				r.renewRunUpload()
+			}
+			stage("run/b")
+			r.advanceTime(2 * testStageTimeoutMs)
+			if test.isKept {
+				r.requireVerdict(verdictKeep, stripe)
+				r.advanceTime(2 * testMultipartMs)
+			}
+			r.requireVerdict(verdictDead, stripe)
+			r.requireNoLeak()
+		})
+	}
+}

@@ -1,0 +1,12 @@
+# A publisher that was killed during its commit blocked a write-once prefix
+
+Found by a tester (a model). SIGKILL came between the commits of the files and that of the manifest, and the instrument then appended to its log. Every retry exited with 4.
+
+**Cause.** A retry compared the directory with the visible files. Nothing recorded the state that they belonged to.
+
+**Fix.** A [commit record](../commit-records.md), from which any retry with that access key finishes the commit.
+
+**Limit.** The record ends with its run upload, which is a [known issue](../../docs/known-issues.md).
+
+**Test.** `TestKilledPublishIsFinishedAfterEveryFileHasChanged` kills a publisher before each request in turn, and `TestCommitRecordOfSeveralChunksIsFinished` has a large record.
+`TestAbortAtAnyRequestDoesNotBlockAWriteOncePrefix` checks the suspicion that `uploads abort` blocks a running publisher of an unchanged directory. It passed before this fix too.
