@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +72,7 @@ func (s *Server) handleForwardedLookups(call *rpc.Call, request *protocol.Forwar
 		// The sender has checked the grant too, but its map may be older.
 		target := clustermap.RequireKey(forwarded.Request.Key)
 		_, refusal := s.authorizeBucket(view, forwarded.KeyId, forwarded.Request.BucketId, clustermap.Read, target)
-		c.addLookup(forwarded.Request, refusal)
+		c.addLookup(forwarded.Request, cmp.Or(refusal, s.options.Router.CheckBucketNameHash(forwarded.Request)))
 	}
 	s.forwarding.receivedBatchCount.Add(1)
 	c.start()

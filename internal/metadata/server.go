@@ -305,6 +305,7 @@ func (s *Server) registerHandlers() {
 	if !s.options.RefusesTunnels {
 		server.AllowTunnels(s.transport.pool, s.transport.isTunnelTarget)
 	}
+	server.SetRequestFilter(s.options.Router.CheckBucketNameHash)
 	rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, s.handleRaftMessages)
 	rpc.HandleAsync(server, protocol.Method_PROPOSE, rpc.AccessKey, s.handlePropose)
 	rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, s.handleLookup)

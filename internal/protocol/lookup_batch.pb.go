@@ -38,8 +38,10 @@ type LookupBatchRequest struct {
 	IncludesMetadata bool `protobuf:"varint,7,opt,name=includes_metadata,json=includesMetadata,proto3" json:"includes_metadata,omitempty"`
 	// Asks for the latest removal of each key. A server of v0.5.0 ignores it.
 	IncludesRemovals bool `protobuf:"varint,30,opt,name=includes_removals,json=includesRemovals,proto3" json:"includes_removals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupBatchRequest) Reset() {
@@ -126,6 +128,13 @@ func (x *LookupBatchRequest) GetIncludesRemovals() bool {
 		return x.IncludesRemovals
 	}
 	return false
+}
+
+func (x *LookupBatchRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
+	}
+	return 0
 }
 
 // LookupBatchResponse grants a read lease on each location, counted from when the request was sent.
@@ -301,7 +310,7 @@ var File_lookup_batch_proto protoreflect.FileDescriptor
 const file_lookup_batch_proto_rawDesc = "" +
 	"\n" +
 	"\x12lookup_batch.proto\x12\acpstore\x1a\x0emetadata.proto\x1a\fobject.proto\x1a\n" +
-	"span.proto\"\xc3\x02\n" +
+	"span.proto\"\xee\x02\n" +
 	"\x12LookupBatchRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vjoined_keys\x18\x02 \x01(\tR\n" +
@@ -312,7 +321,8 @@ const file_lookup_batch_proto_rawDesc = "" +
 	"isRunCheck\x12'\n" +
 	"\x0flocates_content\x18\x06 \x01(\bR\x0elocatesContent\x12+\n" +
 	"\x11includes_metadata\x18\a \x01(\bR\x10includesMetadata\x12+\n" +
-	"\x11includes_removals\x18\x1e \x01(\bR\x10includesRemovals\"\xa7\x01\n" +
+	"\x11includes_removals\x18\x1e \x01(\bR\x10includesRemovals\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHash\"\xa7\x01\n" +
 	"\x13LookupBatchResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cpstore.LookupBatchResultR\aresults\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12/\n" +

@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -31,6 +32,7 @@ func (m *LookupBatchRequest) CloneVT() *LookupBatchRequest {
 	r.LocatesContent = m.LocatesContent
 	r.IncludesMetadata = m.IncludesMetadata
 	r.IncludesRemovals = m.IncludesRemovals
+	r.BucketNameHash = m.BucketNameHash
 	if rhs := m.KeySizes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -146,6 +148,9 @@ func (this *LookupBatchRequest) EqualVT(that *LookupBatchRequest) bool {
 		return false
 	}
 	if this.IncludesRemovals != that.IncludesRemovals {
+		return false
+	}
+	if this.BucketNameHash != that.BucketNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -294,6 +299,14 @@ func (m *LookupBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.IncludesRemovals {
 		i--
@@ -592,6 +605,9 @@ func (m *LookupBatchRequest) SizeVT() (n int) {
 	}
 	if m.IncludesRemovals {
 		n += 3
+	}
+	if m.BucketNameHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -920,6 +936,16 @@ func (m *LookupBatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesRemovals = bool(v != 0)
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -90,8 +90,10 @@ type ProposeRequest struct {
 	Caller      *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The Settings.epoch of the sender's map. A receiver with an earlier one refuses no stripe for good.
 	SettingsEpoch uint64 `protobuf:"varint,710,opt,name=settings_epoch,json=settingsEpoch,proto3" json:"settings_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProposeRequest) Reset() {
@@ -180,6 +182,13 @@ func (x *ProposeRequest) GetSettingsEpoch() uint64 {
 	return 0
 }
 
+func (x *ProposeRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
+	}
+	return 0
+}
+
 // Redirect names a requested shard that the server did not answer for.
 type Redirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -255,9 +264,11 @@ type ListObjectsRequest struct {
 	RequiresAllKeys bool    `protobuf:"varint,150,opt,name=requires_all_keys,json=requiresAllKeys,proto3" json:"requires_all_keys,omitempty"`
 	Caller          *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// If set, an inclusive upper bound on keys. Servers before v0.6.0 ignore it.
-	LastKey       string `protobuf:"bytes,27,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastKey string `protobuf:"bytes,27,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -379,6 +390,13 @@ func (x *ListObjectsRequest) GetLastKey() string {
 		return x.LastKey
 	}
 	return ""
+}
+
+func (x *ListObjectsRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
+	}
+	return 0
 }
 
 type ListEntry struct {
@@ -740,10 +758,12 @@ type ListUploadsRequest struct {
 	AfterUploadId []byte `protobuf:"bytes,5,opt,name=after_upload_id,json=afterUploadId,proto3" json:"after_upload_id,omitempty"`
 	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Adds the uploads without is_multipart.
-	IncludesPuts  bool    `protobuf:"varint,7,opt,name=includes_puts,json=includesPuts,proto3" json:"includes_puts,omitempty"`
-	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncludesPuts bool    `protobuf:"varint,7,opt,name=includes_puts,json=includesPuts,proto3" json:"includes_puts,omitempty"`
+	Caller       *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListUploadsRequest) Reset() {
@@ -832,6 +852,13 @@ func (x *ListUploadsRequest) GetCaller() *Caller {
 	return nil
 }
 
+func (x *ListUploadsRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
+	}
+	return 0
+}
+
 type ListUploadsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uploads       []*Upload              `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"`
@@ -905,9 +932,11 @@ type ListPartsRequest struct {
 	PartId []byte `protobuf:"bytes,100,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
 	Offset uint64 `protobuf:"varint,101,opt,name=offset,proto3" json:"offset,omitempty"`
 	// As in LookupRequest.
-	AcceptsSpans  bool `protobuf:"varint,102,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsSpans bool `protobuf:"varint,102,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListPartsRequest) Reset() {
@@ -996,6 +1025,13 @@ func (x *ListPartsRequest) GetAcceptsSpans() bool {
 	return false
 }
 
+func (x *ListPartsRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
+	}
+	return 0
+}
+
 type ListPartsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Upload      *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
@@ -1076,12 +1112,14 @@ func (x *ListPartsResponse) GetSpans() []*LocatedSpan {
 // GetOutcomeRequest reads an outcome without fencing the write, so
 // OUTCOME_KIND_UNRECORDED proves nothing.
 type GetOutcomeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Write         *Write                 `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Write    *Write                 `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetOutcomeRequest) Reset() {
@@ -1133,6 +1171,13 @@ func (x *GetOutcomeRequest) GetWrite() *Write {
 		return x.Write
 	}
 	return nil
+}
+
+func (x *GetOutcomeRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
+	}
+	return 0
 }
 
 // GetVerdictsRequest asks what became of fragments on one disk. They may belong to several shards.
@@ -1805,7 +1850,7 @@ var File_metadata_proto protoreflect.FileDescriptor
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
 	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\trpc.proto\x1a\vshard.proto\x1a\n" +
-	"span.proto\"\xd4\x02\n" +
+	"span.proto\"\xff\x02\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
@@ -1814,10 +1859,11 @@ const file_metadata_proto_rawDesc = "" +
 	"\x16follows_unanswered_try\x18\xbf\x01 \x01(\bR\x14followsUnansweredTry\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12&\n" +
-	"\x0esettings_epoch\x18\xc6\x05 \x01(\x04R\rsettingsEpoch\"K\n" +
+	"\x0esettings_epoch\x18\xc6\x05 \x01(\x04R\rsettingsEpoch\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHash\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xd2\x03\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xfd\x03\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1833,7 +1879,8 @@ const file_metadata_proto_rawDesc = "" +
 	"isExactKey\x12+\n" +
 	"\x11requires_all_keys\x18\x96\x01 \x01(\bR\x0frequiresAllKeys\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12\x19\n" +
-	"\blast_key\x18\x1b \x01(\tR\alastKeyJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x06\b\xd2\x01\x10\xd5\x01\"\x98\x02\n" +
+	"\blast_key\x18\x1b \x01(\tR\alastKey\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHashJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x06\b\xd2\x01\x10\xd5\x01\"\x98\x02\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +
@@ -1860,7 +1907,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12%\n" +
 	"\x0eretained_count\x18\x03 \x01(\x04R\rretainedCount\x12%\n" +
 	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\x12.\n" +
-	"\x13delete_marker_count\x18\x05 \x01(\x04R\x11deleteMarkerCount\"\x8f\x02\n" +
+	"\x13delete_marker_count\x18\x05 \x01(\x04R\x11deleteMarkerCount\"\xba\x02\n" +
 	"\x12ListUploadsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1869,11 +1916,12 @@ const file_metadata_proto_rawDesc = "" +
 	"\x0fafter_upload_id\x18\x05 \x01(\fR\rafterUploadId\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12#\n" +
 	"\rincludes_puts\x18\a \x01(\bR\fincludesPuts\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x94\x01\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHash\"\x94\x01\n" +
 	"\x13ListUploadsResponse\x12)\n" +
 	"\auploads\x18\x01 \x03(\v2\x0f.cpstore.UploadR\auploads\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xed\x01\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\x98\x02\n" +
 	"\x10ListPartsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -1882,17 +1930,19 @@ const file_metadata_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x17\n" +
 	"\apart_id\x18d \x01(\fR\x06partId\x12\x16\n" +
 	"\x06offset\x18e \x01(\x04R\x06offset\x12#\n" +
-	"\raccepts_spans\x18f \x01(\bR\facceptsSpans\"\xdb\x01\n" +
+	"\raccepts_spans\x18f \x01(\bR\facceptsSpans\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHash\"\xdb\x01\n" +
 	"\x11ListPartsResponse\x12'\n" +
 	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\x12#\n" +
 	"\x05parts\x18\x02 \x03(\v2\r.cpstore.PartR\x05parts\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12)\n" +
 	"\astripes\x18d \x03(\v2\x0f.cpstore.StripeR\astripes\x12*\n" +
-	"\x05spans\x18e \x03(\v2\x14.cpstore.LocatedSpanR\x05spans\"h\n" +
+	"\x05spans\x18e \x03(\v2\x14.cpstore.LocatedSpanR\x05spans\"\x93\x01\n" +
 	"\x11GetOutcomeRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
-	"\x05write\x18\x03 \x01(\v2\x0e.cpstore.WriteR\x05write\"t\n" +
+	"\x05write\x18\x03 \x01(\v2\x0e.cpstore.WriteR\x05write\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHash\"t\n" +
 	"\x12GetVerdictsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
 	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\x12\"\n" +

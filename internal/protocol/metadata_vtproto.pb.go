@@ -33,6 +33,7 @@ func (m *ProposeRequest) CloneVT() *ProposeRequest {
 	r.ClientKeyId = m.ClientKeyId
 	r.Caller = m.Caller.CloneVT()
 	r.SettingsEpoch = m.SettingsEpoch
+	r.BucketNameHash = m.BucketNameHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -78,6 +79,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.RequiresAllKeys = m.RequiresAllKeys
 	r.Caller = m.Caller.CloneVT()
 	r.LastKey = m.LastKey
+	r.BucketNameHash = m.BucketNameHash
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -242,6 +244,7 @@ func (m *ListUploadsRequest) CloneVT() *ListUploadsRequest {
 	r.Limit = m.Limit
 	r.IncludesPuts = m.IncludesPuts
 	r.Caller = m.Caller.CloneVT()
+	r.BucketNameHash = m.BucketNameHash
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -305,6 +308,7 @@ func (m *ListPartsRequest) CloneVT() *ListPartsRequest {
 	r.Limit = m.Limit
 	r.Offset = m.Offset
 	r.AcceptsSpans = m.AcceptsSpans
+	r.BucketNameHash = m.BucketNameHash
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -373,6 +377,7 @@ func (m *GetOutcomeRequest) CloneVT() *GetOutcomeRequest {
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.Write = m.Write.CloneVT()
+	r.BucketNameHash = m.BucketNameHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -674,6 +679,9 @@ func (this *ProposeRequest) EqualVT(that *ProposeRequest) bool {
 	if this.SettingsEpoch != that.SettingsEpoch {
 		return false
 	}
+	if this.BucketNameHash != that.BucketNameHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -755,6 +763,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 		return false
 	}
 	if this.IsRunCheck != that.IsRunCheck {
+		return false
+	}
+	if this.BucketNameHash != that.BucketNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1011,6 +1022,9 @@ func (this *ListUploadsRequest) EqualVT(that *ListUploadsRequest) bool {
 	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
+	if this.BucketNameHash != that.BucketNameHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1102,6 +1116,9 @@ func (this *ListPartsRequest) EqualVT(that *ListPartsRequest) bool {
 		return false
 	}
 	if this.AcceptsSpans != that.AcceptsSpans {
+		return false
+	}
+	if this.BucketNameHash != that.BucketNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1200,6 +1217,9 @@ func (this *GetOutcomeRequest) EqualVT(that *GetOutcomeRequest) bool {
 		return false
 	}
 	if !this.Write.EqualVT(that.Write) {
+		return false
+	}
+	if this.BucketNameHash != that.BucketNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1582,6 +1602,14 @@ func (m *ProposeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.SettingsEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsEpoch))
 		i--
@@ -1730,6 +1758,14 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.IsRunCheck {
 		i--
@@ -2238,6 +2274,14 @@ func (m *ListUploadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2410,6 +2454,14 @@ func (m *ListPartsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.AcceptsSpans {
 		i--
@@ -2593,6 +2645,14 @@ func (m *GetOutcomeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.Write != nil {
 		size, err := m.Write.MarshalToSizedBufferVT(dAtA[:i])
@@ -3248,6 +3308,9 @@ func (m *ProposeRequest) SizeVT() (n int) {
 	if m.SettingsEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettingsEpoch))
 	}
+	if m.BucketNameHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3322,6 +3385,9 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	}
 	if m.IsRunCheck {
 		n += 3
+	}
+	if m.BucketNameHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3497,6 +3563,9 @@ func (m *ListUploadsRequest) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BucketNameHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3559,6 +3628,9 @@ func (m *ListPartsRequest) SizeVT() (n int) {
 	if m.AcceptsSpans {
 		n += 3
 	}
+	if m.BucketNameHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3614,6 +3686,9 @@ func (m *GetOutcomeRequest) SizeVT() (n int) {
 	if m.Write != nil {
 		l = m.Write.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BucketNameHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4077,6 +4152,16 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4612,6 +4697,16 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRunCheck = bool(v != 0)
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5773,6 +5868,16 @@ func (m *ListUploadsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6159,6 +6264,16 @@ func (m *ListPartsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsSpans = bool(v != 0)
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6506,6 +6621,16 @@ func (m *GetOutcomeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

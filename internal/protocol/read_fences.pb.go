@@ -27,10 +27,12 @@ type ReadFencesRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// At most MaxReadFenceCount, of any shards.
-	Members       []*FenceMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	Caller        *Caller        `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members []*FenceMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Caller  *Caller        `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadFencesRequest) Reset() {
@@ -82,6 +84,13 @@ func (x *ReadFencesRequest) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *ReadFencesRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
+	}
+	return 0
 }
 
 type ReadFencesResponse struct {
@@ -142,11 +151,12 @@ var File_read_fences_proto protoreflect.FileDescriptor
 
 const file_read_fences_proto_rawDesc = "" +
 	"\n" +
-	"\x11read_fences.proto\x12\acpstore\x1a\vbatch.proto\x1a\x0emetadata.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\"\x89\x01\n" +
+	"\x11read_fences.proto\x12\acpstore\x1a\vbatch.proto\x1a\x0emetadata.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\"\xb4\x01\n" +
 	"\x11ReadFencesRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.cpstore.FenceMemberR\amembers\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"u\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHash\"u\n" +
 	"\x12ReadFencesResponse\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.cpstore.FenceResultR\aresults\x12/\n" +
 	"\tredirects\x18\x02 \x03(\v2\x11.cpstore.RedirectR\tredirectsB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"

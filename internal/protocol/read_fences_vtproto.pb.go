@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -26,6 +27,7 @@ func (m *ReadFencesRequest) CloneVT() *ReadFencesRequest {
 	r := new(ReadFencesRequest)
 	r.BucketId = m.BucketId
 	r.Caller = m.Caller.CloneVT()
+	r.BucketNameHash = m.BucketNameHash
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*FenceMember, len(rhs))
 		for k, v := range rhs {
@@ -101,6 +103,9 @@ func (this *ReadFencesRequest) EqualVT(that *ReadFencesRequest) bool {
 		}
 	}
 	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
+	if this.BucketNameHash != that.BucketNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -192,6 +197,14 @@ func (m *ReadFencesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -300,6 +313,9 @@ func (m *ReadFencesRequest) SizeVT() (n int) {
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BucketNameHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -445,6 +461,16 @@ func (m *ReadFencesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2803,9 +2803,11 @@ type LookupRequest struct {
 	// The client asks followers for their terms, so the leader may answer at once, with a LeadershipClaim.
 	AcceptsClaim bool `protobuf:"varint,30,opt,name=accepts_claim,json=acceptsClaim,proto3" json:"accepts_claim,omitempty"`
 	// For the audit log of a bucket with audits_reads. The gateway has checked the grant.
-	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -2969,6 +2971,13 @@ func (x *LookupRequest) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
+	}
+	return 0
 }
 
 // LookupResponse grants a read lease, counted from when the request was sent.
@@ -3322,7 +3331,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xf1\x05\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\x9c\x06\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3345,7 +3354,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x17detects_absent_manifest\x18\xa3\x02 \x01(\bR\x15detectsAbsentManifest\x12#\n" +
 	"\raccepts_spans\x18\x0f \x01(\bR\facceptsSpans\x12#\n" +
 	"\raccepts_claim\x18\x1e \x01(\bR\facceptsClaim\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06callerJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHashJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\xb9\x03\n" +
 	"\x0eLookupResponse\x12'\n" +

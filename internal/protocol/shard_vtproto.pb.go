@@ -1103,6 +1103,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.AcceptsSpans = m.AcceptsSpans
 	r.AcceptsClaim = m.AcceptsClaim
 	r.Caller = m.Caller.CloneVT()
+	r.BucketNameHash = m.BucketNameHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3139,6 +3140,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.DetectsAbsentManifest != that.DetectsAbsentManifest {
+		return false
+	}
+	if this.BucketNameHash != that.BucketNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6110,6 +6114,14 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.DetectsAbsentManifest {
 		i--
 		if m.DetectsAbsentManifest {
@@ -7691,6 +7703,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.DetectsAbsentManifest {
 		n += 3
+	}
+	if m.BucketNameHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14798,6 +14813,16 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DetectsAbsentManifest = bool(v != 0)
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

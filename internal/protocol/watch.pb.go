@@ -117,9 +117,11 @@ type WatchObjectsRequest struct {
 	PartialReplyCount uint32 `protobuf:"varint,10,opt,name=partial_reply_count,json=partialReplyCount,proto3" json:"partial_reply_count,omitempty"`
 	// With skips_existing: how long ago the watch started. Each position then stays before the commits that the server
 	// has applied since, or the request fails with PRECONDITION_FAILED.
-	WatchAgeNs    int64 `protobuf:"varint,11,opt,name=watch_age_ns,json=watchAgeNs,proto3" json:"watch_age_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WatchAgeNs int64 `protobuf:"varint,11,opt,name=watch_age_ns,json=watchAgeNs,proto3" json:"watch_age_ns,omitempty"`
+	// See FindBucketNameHash.
+	BucketNameHash uint64 `protobuf:"fixed64,740,opt,name=bucket_name_hash,json=bucketNameHash,proto3" json:"bucket_name_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchObjectsRequest) Reset() {
@@ -225,6 +227,13 @@ func (x *WatchObjectsRequest) GetPartialReplyCount() uint32 {
 func (x *WatchObjectsRequest) GetWatchAgeNs() int64 {
 	if x != nil {
 		return x.WatchAgeNs
+	}
+	return 0
+}
+
+func (x *WatchObjectsRequest) GetBucketNameHash() uint64 {
+	if x != nil {
+		return x.BucketNameHash
 	}
 	return 0
 }
@@ -354,7 +363,7 @@ const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x06R\tnextIndex\x12$\n" +
 	"\x0escan_end_index\x18\x03 \x01(\x04R\fscanEndIndex\x12\x19\n" +
-	"\bscan_key\x18\x04 \x01(\tR\ascanKey\"\x9b\x03\n" +
+	"\bscan_key\x18\x04 \x01(\tR\ascanKey\"\xc6\x03\n" +
 	"\x13WatchObjectsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -368,7 +377,8 @@ const file_watch_proto_rawDesc = "" +
 	"\x13partial_reply_count\x18\n" +
 	" \x01(\rR\x11partialReplyCount\x12 \n" +
 	"\fwatch_age_ns\x18\v \x01(\x03R\n" +
-	"watchAgeNs\"6\n" +
+	"watchAgeNs\x12)\n" +
+	"\x10bucket_name_hash\x18\xe4\x05 \x01(\x06R\x0ebucketNameHash\"6\n" +
 	"\n" +
 	"WatchEvent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

@@ -55,6 +55,7 @@ func (m *WatchObjectsRequest) CloneVT() *WatchObjectsRequest {
 	r.ContentType = m.ContentType
 	r.PartialReplyCount = m.PartialReplyCount
 	r.WatchAgeNs = m.WatchAgeNs
+	r.BucketNameHash = m.BucketNameHash
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*WatchPosition, len(rhs))
 		for k, v := range rhs {
@@ -211,6 +212,9 @@ func (this *WatchObjectsRequest) EqualVT(that *WatchObjectsRequest) bool {
 		return false
 	}
 	if this.WatchAgeNs != that.WatchAgeNs {
+		return false
+	}
+	if this.BucketNameHash != that.BucketNameHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -397,6 +401,14 @@ func (m *WatchObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BucketNameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BucketNameHash))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.WatchAgeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchAgeNs))
@@ -657,6 +669,9 @@ func (m *WatchObjectsRequest) SizeVT() (n int) {
 	}
 	if m.WatchAgeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WatchAgeNs))
+	}
+	if m.BucketNameHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1132,6 +1147,16 @@ func (m *WatchObjectsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketNameHash", wireType)
+			}
+			m.BucketNameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketNameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

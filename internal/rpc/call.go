@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func HandleAsync[T any, Pointer messagePointer[T]](
 			call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "malformed %s request: %v", method, err))
 			return
 		}
-		err = call.connection.checkBucketLayout(Pointer(request))
+		err = cmp.Or(call.connection.checkBucketLayout(Pointer(request)), s.filterRequest(Pointer(request)))
 		if err != nil {
 			call.Fail(err)
 			return

@@ -62,6 +62,8 @@ type Server struct {
 	handlers [methodCount]atomic.Pointer[handler]
 	// methodFilter is nil unless SetMethodFilter has set one.
 	methodFilter atomic.Pointer[func(protocol.Method) error]
+	// requestFilter is nil unless SetRequestFilter has set one.
+	requestFilter atomic.Pointer[func(request any) error]
 	// tunnelPolicy is nil until AllowTunnels.
 	tunnelPolicy atomic.Pointer[tunnelPolicy]
 
@@ -249,6 +251,17 @@ func (s *Server) SetMethodFilter(filter func(protocol.Method) error) {
 		return
 	}
 	s.methodFilter.Store(&filter)
+}
+
+// SetRequestFilter refuses each later request for whose decoded message filter returns an error. It must not block.
+func (s *Server) SetRequestFilter(filter func(request any) error) { s.requestFilter.Store(&filter) }
+
+func (s *Server) filterRequest(request any) error {
+	filter := s.requestFilter.Load()
+	if filter == nil {
+		return nil
+	}
+	return (*filter)(request)
 }
 
 // AbortOpenCalls closes each connection with an unanswered call, including one that has just passed the previous

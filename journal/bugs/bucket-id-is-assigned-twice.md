@@ -15,12 +15,12 @@ and a server registers it before that replica serves. It forgets the hashes with
 
 **Cost.** About 12 bytes in each log entry of a bucket, and one hash and map lookup for each check of a grant. The new bucket cannot be used, and the lost one's objects keep their space.
 
-**What remains.** A map is updated by the records of later epochs. If the intact server's cached epoch is above that of the new bucket's creation, it keeps the lost bucket's record, and its hashes agree.
-Grants name buckets, so it then admits only keys of the lost name. But such a key gets the lost bucket's objects when it asks for the new one: `TestKnownIssueRepeatedBucketIDMisleadsKeyOfBothBuckets`.
-Ending that needs the client's name hash in each of ten requests, which clients of v0.5.0 would lack. It is not built.
+**A server that keeps the lost name.** A map is updated by the records of later epochs. If the intact server's cached epoch is above that of the new bucket's creation, it keeps the lost bucket's record, and its hashes agree.
+A key with grants on both names then got the lost bucket's objects when it asked for the new one. So each request about objects now carries the hash of the name in the client's map, in 10 bytes.
+The server compares it with its own map before any handler runs, and a leader again for a forwarded lookup. The client's name thus equals the server's, which equals the shard's. That too only adds a refusal.
 
-**Limits.** A row from before revision 5 gets its hash at its next change. If the same name is created again and gets the same ID, it has the lost bucket's objects.
+**Limits.** A client of v0.5.0 sends no hash; it cannot use the new buckets of layout 3. Usage totals and the listings of run uploads carry none either. A row from before revision 5 gets its hash at its next change. If the same name is created again and gets the same ID, it has the lost bucket's objects.
 
-**Test.** `TestBucketWithARepeatedIDShowsNoObjectOfTheFirst`.
+**Tests.** `TestBucketWithARepeatedIDShowsNoObjectOfTheFirst`, `TestServerWithTheLostNameRefusesRequestsForTheNewBucket`.
 
 **Review.** A model that had not written the change checked that no row changes below revision 5, and that v0.5.0 applies the new stamp like none. After a restore that had lost an empty bucket, the next bucket worked.

@@ -72,6 +72,9 @@ func (f *fixture) repeatBucketID(isSecondMapLater bool) (errs []error) {
 		_, err := store.Stat(f.newContext(2*time.Second), "public", fmt.Sprint("key-", index))
 		errs = append(errs, err)
 	}
+	page, err := store.ListPage(f.newContext(2*time.Second), "public", client.ListOptions{})
+	require.Empty(f.t, page.Entries)
+	require.ErrorIs(f.t, err, client.ErrUnavailable)
 	return errs
 }
 
@@ -80,5 +83,14 @@ func TestBucketWithARepeatedIDShowsNoObjectOfTheFirst(t *testing.T) {
 		errs := f.repeatBucketID(true)
 		require.NotContains(t, errs, nil)
 		require.ErrorContains(t, errors.Join(errs...), "under which a shard has another bucket")
+	})
+}
+
+// The intact servers keep the lost bucket's record, since the new one has an epoch that they have already seen.
+func TestServerWithTheLostNameRefusesRequestsForTheNewBucket(t *testing.T) {
+	runSimulation(t, configureRepeatedBucketID, func(t *testing.T, f *fixture) {
+		errs := f.repeatBucketID(false)
+		require.NotContains(t, errs, nil)
+		require.ErrorContains(t, errors.Join(errs...), "has another name in this server's map")
 	})
 }

@@ -115,6 +115,7 @@ func (s *queuedStep) sendRequest(ctx context.Context, address string, request rp
 		s.timeout.restartTimer()
 		s.client.limiter.RecordProgress(ctx)
 	}
+	s.client.router.SetBucketNameHash(request.Message)
 	_, err := s.client.router.Pool().Call(ctx, address, request)
 	listing, _ := request.Response.(*protocol.ListObjectsResponse)
 	switch {

@@ -63,6 +63,7 @@ func (c *Client) streamWatch(
 	var queuedReplies [][]byte
 	signal := make(chan struct{}, 1)
 	response := &protocol.WatchObjectsResponse{}
+	c.objects.GetRouter().SetBucketNameHash(request)
 	pending := c.objects.GetRouter().Pool().StartWithEvents(address, rpc.Request{
 		Method: protocol.Method_WATCH_OBJECTS, Message: request, Response: response,
 		IsBackground: true, SkipsPings: true, IsCancellable: true, OnProgress: onProgress,

@@ -273,6 +273,7 @@ func (c *Client) callWatch(
 	silenceTimer := time.AfterFunc(timeout, cancel)
 	defer silenceTimer.Stop()
 	response := &protocol.WatchObjectsResponse{}
+	c.objects.GetRouter().SetBucketNameHash(request)
 	_, err := c.objects.GetRouter().Pool().Call(callCtx, address, rpc.Request{
 		Method: protocol.Method_WATCH_OBJECTS, Message: request, Response: response,
 		IsCancellable: true, OnProgress: func() { silenceTimer.Reset(timeout) },

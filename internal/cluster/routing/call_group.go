@@ -32,6 +32,7 @@ const (
 //
 // A failed change of a bucket returns only once it can no longer enter the log, even if ctx is cancelled.
 func (r *Router) CallGroup(ctx context.Context, groupID protocol.GroupID, request rpc.Request) error {
+	r.SetBucketNameHash(request.Message)
 	request.Deadline, _ = ctx.Deadline()
 	deadlines := newTryDeadlines(ctx, request)
 	err := r.callLeader(ctx, groupID, request, deadlines)

@@ -25,6 +25,7 @@ func (r *Router) CallLookup(
 	lookup.ForcesProvisional = ctx.Value(randomPathKey{}) != nil && rand.IntN(2) == 0
 	lookup.AcceptsProvisional = onProvisional != nil
 	lookup.IsRunCheck = protocol.IsRunCheck(ctx)
+	r.SetBucketNameHash(lookup)
 	response := &protocol.LookupResponse{}
 	request := rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: lookup, Response: response, OnProvisional: onProvisional,
