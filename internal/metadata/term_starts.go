@@ -150,7 +150,7 @@ func (t *termStartSaver) saveTermStartBatch(batch witness.TermStartSet, appliedE
 	if err != nil {
 		return err
 	}
-	err = t.witnesses.FetchMaps(t.ctx)
+	err = t.witnesses.FetchMapsForElection(t.ctx)
 	if err != nil {
 		return err
 	}

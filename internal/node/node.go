@@ -291,6 +291,7 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	n.onClose(n.router.Close)
+	n.router.SetOwnAddress(n.config.Address)
 	shares := n.getDescriptorShares()
 	n.server = rpc.NewServer(rpc.ServerOptions{
 		MaxConnections: shares.clientCount, MaxHandshakes: shares.handshakeCount,

@@ -201,6 +201,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Watch
 
+- [One key with a NUL blocked a trigger](nul-key-blocks-trigger.md)
 - [Watch, the mount, the mirror and undelete disagreed on what a run is](run-has-seven-definitions.md)
 - [A trigger started a pipeline for a run without its files](trigger-delivers-incomplete-run.md)
 - [A resumed watch reported an older version of a key after a newer one](resumed-watch-reports-older-version.md)
@@ -270,6 +271,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Recovery from a lost majority
 
+- [A gateway stayed lost after a restore onto new addresses](gateway-stays-lost-after-restore.md)
 - [`recover` kept refusing after a silent witness had returned](recover-refuses-after-witness-returns.md)
 - [The map of a failed `recover` later replaced the live map](abandoned-recover-reverts-map.md)
 - [An aborted write appeared after a recovery](aborted-write-appears.md)
@@ -341,6 +343,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Elections and membership
 
+- [No leader while the voter with the longest log reached no witness](longest-log-lacks-witnesses.md)
+- [Full witness disks stopped the failover of 4,096 shards](full-witness-disks-stop-failover.md)
 - [A single metadata server did not start after all addresses had changed](address-change-stops-single-server.md)
 - [Draining a sole metadata server with a bad sector deleted the shard's only copy](drain-discards-sole-replica.md)
 - [A start on the wrong machine destroyed a healthy metadata store](failed-start-takes-over-name.md)

@@ -93,3 +93,35 @@ func changeMetadataAddresses(t *testing.T, f *fixture, movedCount int) {
 	f.requireContents()
 	f.putObjects()
 }
+
+// The storage server is cut off during the recovery, and recover sends its map to no gateway.
+func TestRunningNodesFindMetadataServersThatARestoreHasMoved(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.StorageCount = 8
+		options.GatewayCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		backup := f.copyMetadata()
+		nodes := f.listMetadataNodes()
+		powerOffNodes(nodes)
+		f.Network.Isolate("storage-8")
+		var addresses []string
+		for _, node := range nodes {
+			node.Config.Address = node.Config.Name + ":7999"
+			node.Config.ListenAddress = node.Config.Address
+			addresses = append(addresses, node.Config.Address)
+		}
+		for _, node := range nodes {
+			node.Config.MetadataAddresses = addresses
+		}
+		f.emptyNodes(nodes...)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.recoverGroups(backup))
+		f.Network.Heal()
+		time.Sleep(time.Minute)
+
+		status, err := admin.GetStatus(t.Context(), f.NewNodeRouter("operator"))
+		require.NoError(t, err)
+		require.Zero(t, status.DownNodeCount)
+	})
+}

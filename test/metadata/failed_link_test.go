@@ -70,3 +70,18 @@ func TestOnlyNodesGetTunnelsToStorageServers(t *testing.T) {
 		require.ErrorContains(t, err, fmt.Sprintf("does not forward to tunnel_target %q", target))
 	})
 }
+
+// The voter with the longest log refuses its vote to the other, and cannot be elected without the witnesses.
+func TestVoterWithoutLinksToTheWitnessesBlocksNoElection(t *testing.T) {
+	runSimulation(t, configureOneShardWithTunnels, func(_ *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		leader := f.GetLeader(0)
+		followers := f.listOtherMetadataNodes(leader)
+		f.separateHosts(listHostNames(leader), listHostNames(followers[1]))
+		f.putObject("saved", stripedSize)
+		f.separateHosts(listHostNames(followers[0]), listHostNames(f.ListNodes(config.RoleStorage)...))
+		leader.PowerOff()
+		f.requireContents()
+		f.putObject("later", stripedSize)
+	})
+}

@@ -7,14 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// spareHeadroomBytes is the least growth of the contents for which a spare file has space.
-const spareHeadroomBytes = 64 << 10
-
 // ReplaceFileFromSpare is like ReplaceFile, but succeeds on a full file system while contents has grown by less than
-// 64 KiB since the last call that found free space. The file is padded with spaces.
+// headroomBytes since the last call that found free space. The file is padded with spaces.
 //
 // It overwrites the preallocated path.spare and renames that to path. The replaced file is the next spare.
-func ReplaceFileFromSpare(fileSystem vfs.FS, path string, contents []byte) error {
+func ReplaceFileFromSpare(fileSystem vfs.FS, path string, contents []byte, headroomBytes int) error {
 	sparePath, replacedPath := path+".spare", path+".replaced"
 	// A link that an interrupted call has left may still name the current file.
 	err := fileSystem.Remove(replacedPath)
@@ -22,7 +19,7 @@ func ReplaceFileFromSpare(fileSystem vfs.FS, path string, contents []byte) error
 		return err
 	}
 	// Only the next call needs the headroom, and it tries again.
-	_ = extendSpare(fileSystem, sparePath, len(contents))
+	_ = extendSpare(fileSystem, sparePath, int64(len(contents)+headroomBytes))
 	err = writePaddedFile(fileSystem, sparePath, contents, int64(len(contents)))
 	if err != nil {
 		return err
@@ -41,14 +38,13 @@ func ReplaceFileFromSpare(fileSystem vfs.FS, path string, contents []byte) error
 		err = fileSystem.Rename(replacedPath, sparePath)
 	}
 	if err == nil {
-		_ = extendSpare(fileSystem, sparePath, len(contents))
+		_ = extendSpare(fileSystem, sparePath, int64(len(contents)+headroomBytes))
 	}
 	return err
 }
 
-// extendSpare creates or extends the file at path, unless it has headroom beyond contentBytes.
-func extendSpare(fileSystem vfs.FS, path string, contentBytes int) error {
-	minBytes := int64(contentBytes + spareHeadroomBytes)
+// extendSpare creates or extends the file at path, unless it has minBytes.
+func extendSpare(fileSystem vfs.FS, path string, minBytes int64) error {
 	info, err := fileSystem.Stat(path)
 	if (err == nil) && (info.Size() >= minBytes) {
 		return nil

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const spareHeadroomBytes = 64 << 10
+
 func readUnpaddedFile(t *testing.T, memory *Memory, path string) string {
 	contents, err := ReadFile(memory, path)
 	require.NoError(t, err)
@@ -18,16 +20,16 @@ func readUnpaddedFile(t *testing.T, memory *Memory, path string) string {
 
 func TestReplaceFileFromSpareNeedsNoFreeSpace(t *testing.T) {
 	memory := NewMemory()
-	require.NoError(t, ReplaceFileFromSpare(memory, "/state", []byte("first")))
+	require.NoError(t, ReplaceFileFromSpare(memory, "/state", []byte("first"), spareHeadroomBytes))
 	usage, err := memory.GetDiskUsage("/")
 	require.NoError(t, err)
 	memory.SetCapacity(int64(usage.UsedBytes))
 	for _, size := range []int{10_000, 30_000, 64 << 10, 100, 50} {
 		expected := strings.Repeat("x", size)
-		require.NoError(t, ReplaceFileFromSpare(memory, "/state", []byte(expected)))
+		require.NoError(t, ReplaceFileFromSpare(memory, "/state", []byte(expected), spareHeadroomBytes))
 		require.Equal(t, expected, readUnpaddedFile(t, memory.CrashClone(), "/state"))
 	}
-	require.ErrorIs(t, ReplaceFileFromSpare(memory, "/state", make([]byte, 1<<20)), syscall.ENOSPC)
+	require.ErrorIs(t, ReplaceFileFromSpare(memory, "/state", make([]byte, 1<<20), spareHeadroomBytes), syscall.ENOSPC)
 	require.Equal(t, strings.Repeat("x", 50), readUnpaddedFile(t, memory, "/state"))
 }
 
@@ -36,7 +38,7 @@ func TestReplaceFileFromSpareIsAtomicAndDurable(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	buildContents := func(number int) string { return strings.Repeat(strconv.Itoa(number)+",", 3000) }
 	memory := NewMemory()
-	require.NoError(t, ReplaceFileFromSpare(memory, "/state", []byte(buildContents(0))))
+	require.NoError(t, ReplaceFileFromSpare(memory, "/state", []byte(buildContents(0)), spareHeadroomBytes))
 	allowedContents := []string{buildContents(0)}
 	successCount := 0
 	for number := 1; number < 200; number++ {
@@ -48,7 +50,7 @@ func TestReplaceFileFromSpareIsAtomicAndDurable(t *testing.T) {
 			}
 			return nil
 		})
-		err := ReplaceFileFromSpare(memory, "/state", []byte(buildContents(number)))
+		err := ReplaceFileFromSpare(memory, "/state", []byte(buildContents(number)), spareHeadroomBytes)
 		if err == nil {
 			successCount++
 			allowedContents = []string{buildContents(number)}

@@ -2,12 +2,14 @@ package trigger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -16,6 +18,8 @@ const (
 	commandStopTimeout = 10 * time.Second
 	groupPollInterval  = 20 * time.Millisecond
 )
+
+var errKeyHasNUL = errors.New("its key has a NUL, which no environment variable or argument can hold")
 
 // Command is a Receiver that runs a program for each event, which it passes only in environment variables.
 type Command struct {
@@ -35,6 +39,9 @@ func (c *Command) CheckProgram() error {
 // SendEvent succeeds if the program exits with 0 before ctx ends. Otherwise it stops the program's process group.
 // It waits only for the program itself, so that may leave a job in the background.
 func (c *Command) SendEvent(ctx context.Context, event Event) error {
+	if strings.Contains(event.Key, "\x00") {
+		return errKeyHasNUL
+	}
 	command := exec.Command(c.Arguments[0], c.Arguments[1:]...)
 	command.Env = append(append(os.Environ(), c.Environment...),
 		"CPSTORE_BUCKET="+event.Bucket, "CPSTORE_KEY="+event.Key,

@@ -5,8 +5,10 @@ package trigger
 import (
 	"context"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,4 +51,20 @@ func TestStopKillsChildThatOutlivesTheCommand(t *testing.T) {
 	output, err := io.ReadAll(readEnd)
 	require.NoError(t, err)
 	require.Empty(t, string(output))
+}
+
+func TestKeyWithNULBlocksNoLaterRun(t *testing.T) {
+	var output, log strings.Builder
+	dispatcher := &Dispatcher{
+		Receiver:    &Command{Arguments: []string{"sh", "-c", `echo "$CPSTORE_KEY"`}, Stdout: &output},
+		MaxTryCount: 1, IsObsolete: func(context.Context, Event) bool { return false },
+		Logger: slog.New(slog.NewTextHandler(&log, nil)),
+	}
+	for _, key := range []string{"a\x00/manifest.json", "b/manifest.json"} {
+		isDelivered, err := dispatcher.DeliverEvent(t.Context(), Event{Key: key})
+		require.NoError(t, err)
+		require.Equal(t, key == "b/manifest.json", isDelivered)
+	}
+	require.Equal(t, "b/manifest.json\n", output.String())
+	require.Contains(t, log.String(), `level=ERROR msg="skipped the run`)
 }

@@ -65,8 +65,8 @@ type Dispatcher struct {
 	Logger          *slog.Logger
 }
 
-// DeliverEvent returns nil once a try has succeeded, or the event is obsolete or deferred. It fails after MaxTryCount
-// tries, or if ctx ends.
+// DeliverEvent returns nil once a try has succeeded, or the event is obsolete, deferred or undeliverable. It fails
+// after MaxTryCount tries, or if ctx ends.
 func (d *Dispatcher) DeliverEvent(ctx context.Context, event Event) (isDelivered bool, _ error) {
 	logger := d.Logger.With("bucket", event.Bucket, "key", event.Key, "version", event.Version)
 	for tryCount := uint(1); !d.IsObsolete(ctx, event); tryCount++ {
@@ -93,6 +93,9 @@ func (d *Dispatcher) DeliverEvent(ctx context.Context, event Event) (isDelivered
 		case ctx.Err() != nil:
 			logger.Warn("the delivery was interrupted; the next watch repeats it")
 			return false, ctx.Err()
+		case errors.Is(err, errKeyHasNUL):
+			logger.Error("skipped the run, which no try can deliver", "reason", err)
+			return false, nil
 		case tryCount == d.MaxTryCount:
 			return false, fmt.Errorf("deliver %q: try %d of %d failed: %w", event.Key, tryCount, d.MaxTryCount, err)
 		}

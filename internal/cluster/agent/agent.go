@@ -155,6 +155,7 @@ func Open(options Options) (*Agent, error) {
 			a.logSaveError(a.saveWitness())
 		}
 	})
+	a.workers.Go(a.runMapFallback)
 	if options.IsStorageServer {
 		a.workers.Go(a.runSaveChecks)
 	}

@@ -7,13 +7,20 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-const termStartsFileName = "term-starts"
+const (
+	termStartsFileName = "term-starts"
+	// On a full disk, the file can grow by about 25 elections of each shard, and by at least 3,000.
+	spareBytesPerShard = 512
+	minSpareBytes      = 64 << 10
+)
 
 // savedTermStarts is the content of the file.
 type savedTermStarts struct {
@@ -24,8 +31,9 @@ type savedTermStarts struct {
 	// isTransferred means that this process has been completed. Until then, its directory may be an old copy.
 	isTransferred bool
 	// isDurable is false until this process has written the present content.
-	isDurable     bool
-	hasFailedSave bool
+	isDurable bool
+	// failedSave is nil, or the latest save that has failed and has not been repeated.
+	failedSave *protocol.TermStartFile
 }
 
 // useTermStarts calls use with the term starts of a genesis, and with the mutex held.
@@ -81,9 +89,10 @@ func (a *Agent) mergeTermStarts(
 			return nil
 		}
 		// Reads wait for this save after a failover, so a full disk must not fail it.
-		err := a.saveFileWith(filesystem.ReplaceFileFromSpare, termStartsFileName, &protocol.TermStartFile{
+		file := &protocol.TermStartFile{
 			GenesisId: genesisID, Shards: slices.Concat(merged.ListPages(0)...), IsComplete: isComplete,
-		})
+		}
+		err := a.saveFileWith(a.replaceTermStartFile, termStartsFileName, file)
 		if err == nil {
 			saved.shards = merged
 			saved.isComplete = isComplete
@@ -93,21 +102,34 @@ func (a *Agent) mergeTermStarts(
 			err = a.invalidateRevision3TermStarts()
 		}
 		saved.isDurable = err == nil
-		saved.hasFailedSave = err != nil
+		if err != nil {
+			saved.failedSave = file
+		}
 		return err
 	})
 }
 
-// checkTermStartFile writes the file again if the latest save has failed.
+func (a *Agent) replaceTermStartFile(fileSystem vfs.FS, path string, contents []byte) error {
+	headroomBytes := minSpareBytes
+	if view := a.options.Router.View(); view != nil {
+		headroomBytes = max(headroomBytes, spareBytesPerShard*int(view.Settings().GetShardCount()))
+	}
+	return filesystem.ReplaceFileFromSpare(fileSystem, path, contents, headroomBytes)
+}
+
+// checkTermStartFile repeats the latest failed save. Less content could fit, and would hide the failure.
 func (a *Agent) checkTermStartFile() error {
 	a.termStartsMutex.Lock()
 	saved := a.termStarts
-	hasFailedSave := (saved != nil) && saved.hasFailedSave
+	var failedSave *protocol.TermStartFile
+	if saved != nil {
+		failedSave, saved.failedSave = saved.failedSave, nil
+	}
 	a.termStartsMutex.Unlock()
-	if !hasFailedSave {
+	if failedSave == nil {
 		return nil
 	}
-	return a.mergeTermStarts(a.ctx, saved.genesisID, nil, false)
+	return a.mergeTermStarts(a.ctx, failedSave.GenesisId, failedSave.Shards, false)
 }
 
 // handleMergeTermStarts durably adds the request's term starts, if it has any, and otherwise returns the saved ones.

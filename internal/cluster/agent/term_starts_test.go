@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -85,5 +86,41 @@ func TestTermStartsSurviveARollbackToRevision3(t *testing.T) {
 			require.True(t, expected.EqualVT(response.(*protocol.SavedTermStarts)), "response: %v", response)
 			require.NoError(t, agent.mergeTermStarts(t.Context(), genesisID, nil, false))
 		}
+	})
+}
+
+// buildTermStarts returns termCount starts for each of shardCount shards.
+func buildTermStarts(shardCount, termCount int) (shards []*protocol.TermStarts) {
+	for shardID := range protocol.ShardID(shardCount) {
+		shard := &protocol.TermStarts{GroupId: shardID}
+		for term := range uint64(termCount) {
+			start := &protocol.TermStart{GroupId: shardID, Term: term + 2, Index: term<<20 + 1, PreviousTerm: term + 1}
+			shard.Starts = append(shard.Starts, start)
+		}
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+func TestFullDiskHoldsElectionsOfEveryShardAndReportsMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := filesystem.NewMemory()
+		agent, router := startNode(t, simnet.New(), disk)
+		clusterMap := newTestMap(1)
+		clusterMap.Settings.ShardCount = protocol.MaxShardCount
+		router.Install(clusterMap)
+		saveStarts := func(termCount int) error {
+			return agent.mergeTermStarts(t.Context(), 0, buildTermStarts(protocol.MaxShardCount, termCount), false)
+		}
+		require.NoError(t, saveStarts(0))
+		disk.SetCapacity(disk.GetAllocatedBytes("/"))
+		require.NoError(t, saveStarts(10))
+
+		require.ErrorIs(t, saveStarts(100), syscall.ENOSPC)
+		for range 2 {
+			require.ErrorIs(t, agent.checkTermStartFile(), syscall.ENOSPC)
+		}
+		disk.SetCapacity(1 << 30)
+		require.NoError(t, agent.checkTermStartFile())
 	})
 }

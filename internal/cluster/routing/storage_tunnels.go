@@ -10,20 +10,23 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// A shard's leader sends deletes and repairs to storage servers. If only its own link to one has failed, the map lists
-// that server as up, and another metadata server forwards the connection.
+// A metadata server sends deletes, repairs and sync counts to storage servers. If only its own link to one has failed,
+// the map lists that server as up, and another metadata server forwards the connection.
 
 const (
 	// storageTunnelDelay lets the control group mark a dead server as down first, so that it causes no tunnel.
 	storageTunnelDelay = 10 * time.Second
+	// witnessTunnelDelay is shorter, since an election may wait, and there are few witnesses.
+	witnessTunnelDelay = 2 * time.Second
 	// storageTunnelInterval is the least time between the tries of two forwarders for one storage server.
 	storageTunnelInterval = time.Second
 )
 
 // storageTunnels holds the latest tunnel to each storage server that has needed one. Its zero value is empty.
 type storageTunnels struct {
-	mutex   sync.Mutex
-	tunnels map[protocol.NodeID]storageTunnel
+	mutex      sync.Mutex
+	tunnels    map[protocol.NodeID]storageTunnel
+	ownAddress string
 }
 
 type storageTunnel struct {
@@ -31,12 +34,28 @@ type storageTunnel struct {
 	startTime time.Time
 }
 
+// SetOwnAddress names the server that is no forwarder for this router.
+func (r *Router) SetOwnAddress(address string) {
+	r.storageTunnels.mutex.Lock()
+	defer r.storageTunnels.mutex.Unlock()
+	r.storageTunnels.ownAddress = address
+}
+
 // SelectStorageAddress returns the address of an open tunnel to node while that is up and does not answer directly.
 // Otherwise it returns the node's own address, or "" if node is nil. Only a router with the node credential gets a
 // tunnel.
 func (r *Router) SelectStorageAddress(node *protocol.Node) string {
+	return r.selectAddressAfter(storageTunnelDelay, node)
+}
+
+// SelectWitnessAddress is SelectStorageAddress for a request to the witness group.
+func (r *Router) SelectWitnessAddress(node *protocol.Node) string {
+	return r.selectAddressAfter(witnessTunnelDelay, node)
+}
+
+func (r *Router) selectAddressAfter(tunnelDelay time.Duration, node *protocol.Node) string {
 	if (node == nil) || node.IsDown || r.pool.IsResponsive(node.Address) ||
-		(r.pool.GetOutageDuration(node.Address) < storageTunnelDelay) {
+		(r.pool.GetOutageDuration(node.Address) < tunnelDelay) {
 		return node.GetAddress()
 	}
 	r.storageTunnels.mutex.Lock()
@@ -57,7 +76,8 @@ func (r *Router) SelectStorageAddress(node *protocol.Node) string {
 func (r *Router) startStorageTunnelLocked(node *protocol.Node) {
 	forwarders := slices.DeleteFunc(slices.Clone(r.View().Nodes()), func(forwarder *protocol.Node) bool {
 		return (forwarder.Role != protocol.Role_ROLE_METADATA) || forwarder.IsDown ||
-			(forwarder.State == protocol.State_STATE_REMOVED) || !r.pool.IsResponsive(forwarder.Address)
+			(forwarder.State == protocol.State_STATE_REMOVED) || (forwarder.Address == r.storageTunnels.ownAddress) ||
+			!r.pool.IsResponsive(forwarder.Address)
 	})
 	if len(forwarders) == 0 {
 		return

@@ -58,6 +58,9 @@ func (r *Router) getWatchError() error {
 	return r.watchError
 }
 
+// HasWatchError reports whether no metadata server has answered the latest poll of the map.
+func (r *Router) HasWatchError() bool { return r.getWatchError() != nil }
+
 // GetUnformedClusterError returns a metadata server's explanation of why there is no map yet, or nil.
 func (r *Router) GetUnformedClusterError() error {
 	if r.View() != nil {

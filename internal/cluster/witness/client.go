@@ -107,6 +107,8 @@ type poll struct {
 	gracePeriod time.Duration
 	// acceptsUnnamedAnswers is for a method whose answer has no node name in v0.4.0.
 	acceptsUnnamedAnswers bool
+	// usesTunnels is set for what an election needs. The lease uses none, so a server without links hands over.
+	usesTunnels bool
 }
 
 type answer[Response any] struct {
@@ -138,6 +140,9 @@ func runPoll[Message any, Response response[Message]](
 		received := Response(new(Message))
 		request := rpc.Request{Method: p.method, Message: p.message, Response: received}
 		address := c.getAddress(node)
+		if p.usesTunnels && (address == node.Address) {
+			address = c.router.SelectWitnessAddress(node)
+		}
 		calls = append(calls, c.router.Pool().Start(address, request, func(payload *buffer.Buffer, err error) {
 			payload.Release()
 			answers <- answer[Response]{node: node, response: received, err: err}

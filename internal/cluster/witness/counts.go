@@ -154,6 +154,7 @@ func (c *Client) mergeCounts(
 	ctx context.Context, p poll, updates ...*protocol.StoreCount,
 ) (previous []*protocol.StoreCount, mayHideCount bool, err error) {
 	var responses map[protocol.NodeID]*protocol.WitnessResponse
+	p.usesTunnels = true
 	err = c.retryOnGroupChange(func(view *clustermap.View) (err error) {
 		if !view.HasWitnessGroup() {
 			return errNoGroup

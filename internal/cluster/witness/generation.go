@@ -10,7 +10,12 @@ import (
 // FetchMaps installs the later maps of a quorum. The router then has every recovered map that a ballot had decided
 // when the call began. The router must have a map.
 func (c *Client) FetchMaps(ctx context.Context) error {
-	return c.pollMaps(ctx, protocol.Method_GET_WITNESS)
+	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS})
+}
+
+// FetchMapsForElection is FetchMaps for a new leader, whose own links to the witnesses may have failed.
+func (c *Client) FetchMapsForElection(ctx context.Context) error {
+	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS, usesTunnels: true})
 }
 
 // SaveMap succeeds once every later recovery of the control group finds the committed map at epoch.
@@ -19,7 +24,7 @@ func (c *Client) SaveMap(ctx context.Context, epoch uint64) error {
 	defer cancel()
 	_, err := c.router.WaitForView(ctx, epoch)
 	if err == nil {
-		err = c.pollMaps(ctx, protocol.Method_SAVE_MAP)
+		err = c.pollMaps(ctx, poll{method: protocol.Method_SAVE_MAP})
 	}
 	// The map of a later generation has a higher epoch, but may lack the change.
 	if (err == nil) && (c.router.View().Group(protocol.ControlGroupID).GetRecovery().GetEpoch() > epoch) {
@@ -28,12 +33,10 @@ func (c *Client) SaveMap(ctx context.Context, epoch uint64) error {
 	return err
 }
 
-func (c *Client) pollMaps(ctx context.Context, method protocol.Method) error {
+func (c *Client) pollMaps(ctx context.Context, p poll) error {
 	return c.retryOnGroupChange(func(view *clustermap.View) error {
-		_, err := runPoll[protocol.GetWitnessResponse](ctx, c, poll{
-			view: view, kind: clustermap.BasicQuorum, method: method,
-			message: &protocol.GetWitnessRequest{KnownEpoch: view.Epoch()},
-		})
+		p.view, p.kind, p.message = view, clustermap.BasicQuorum, &protocol.GetWitnessRequest{KnownEpoch: view.Epoch()}
+		_, err := runPoll[protocol.GetWitnessResponse](ctx, c, p)
 		return err
 	})
 }

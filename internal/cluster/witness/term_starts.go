@@ -63,6 +63,7 @@ func (c *Client) SaveTermStarts(ctx context.Context, starts TermStartSet) error 
 			request.TermStarts = page
 			_, err := runPoll[protocol.WitnessResponse](ctx, c, poll{
 				view: view, kind: clustermap.BasicQuorum, method: protocol.Method_SAVE_TERM_STARTS, message: request,
+				usesTunnels: true,
 			})
 			return err
 		})

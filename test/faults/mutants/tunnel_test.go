@@ -11,7 +11,7 @@ func TestEachRuleOfTunnelsHasAFailingTest(t *testing.T) {
 			"TestServerRefusesChainsAndOriginsFromClients"),
 		"one-forwarder": makeRule("tunnel.go", `case (c.tunnel.origin != "") || `, "case ",
 			"TestServerRefusesChainsAndOriginsFromClients"),
-		"listed-target": makeRule("tunnel.go", " || !policy.isTarget(request.target)", "",
+		"listed-target": makeRule("tunnel.go", " || !policy.isTarget(request.target, c.isNode())", "",
 			"TestForwarderRefusesOtherTargets"),
 		"origin-as-caller": makeRule("server_connection.go", "cmp.Or(c.tunnel.origin, ", "cmp.Or(",
 			"TestTunnelKeepsTheCallersKeyAndAddress"),
