@@ -3,6 +3,7 @@ package mount
 import (
 	"math"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -15,18 +16,42 @@ var dotNames = []string{".", ".."}
 // directoryHandle holds one listing, so that a run cannot change between two replies.
 // The kernel sends the requests of one handle one at a time.
 type directoryHandle struct {
+	directory *namespace.Entry
+	// threadID has opened the handle.
+	threadID uint32
 	// The offsets are those of dotNames, of runEntries, and of otherEntries, in that order.
 	runEntries   namespace.RunListing
 	otherEntries packedListing
 	isListed     bool
 }
 
-func (s *fileSystem) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	out.Fh = s.directories.addHandle(&directoryHandle{})
+func (s *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	directory := s.nodes.getEntry(in.NodeId)
+	if isOuterDirectory(directory) {
+		hasNewTime := s.times.addHandle(directory.ID, in.Pid)
+		if hasNewTime {
+			s.invalidateAttributes(in.NodeId)
+		}
+	}
+	out.Fh = s.directories.addHandle(&directoryHandle{directory: directory, threadID: in.Pid})
 	return fuse.OK
 }
 
-func (s *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { s.directories.removeHandle(in.Fh) }
+func (s *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
+	handle := s.directories.removeHandle(in.Fh)
+	if isOuterDirectory(handle.directory) {
+		s.times.removeHandle(handle.directory.ID, handle.threadID)
+	}
+}
+
+func (s *fileSystem) listDirectory(directory *namespace.Entry) (namespace.Listing, error) {
+	startTime := time.Now()
+	listing, err := s.names.List(*directory)
+	if (err == nil) && isOuterDirectory(directory) {
+		s.times.recordListing(directory.ID, listing, startTime)
+	}
+	return listing, err
+}
 
 func (s *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return s.readDirectory(in, func(name fuse.DirEntry, _ *namespace.Entry) bool { return out.AddDirEntry(name) })
@@ -47,16 +72,17 @@ func (s *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.D
 // readDirectory calls add until that reports a full reply. Its entry is nil unless a manifest lists it.
 func (s *fileSystem) readDirectory(in *fuse.ReadIn, add func(fuse.DirEntry, *namespace.Entry) bool) fuse.Status {
 	handle := s.directories.getHandle(in.Fh)
-	directory := s.nodes.getEntry(in.NodeId)
+	directory := handle.directory
 	if (in.Offset == 0) || !handle.isListed {
-		list := func() (namespace.Listing, error) { return s.names.List(*directory) }
+		list := func() (namespace.Listing, error) { return s.listDirectory(directory) }
 		listing, err := runUntilKilled(in.Pid, list, nil)
 		if err != nil {
 			return s.convertError("list", directory.ID.Path, err)
 		}
-		*handle = directoryHandle{listing.RunEntries, packListing(listing.OtherEntries), true}
+		handle.runEntries, handle.otherEntries = listing.RunEntries, packListing(listing.OtherEntries)
+		handle.isListed = true
 	}
-	handle.addEntries(directory, int(min(in.Offset, math.MaxInt32)), add)
+	handle.addEntries(int(min(in.Offset, math.MaxInt32)), add)
 	return fuse.OK
 }
 
@@ -64,15 +90,13 @@ func convertEntry(entry *namespace.Entry) fuse.DirEntry {
 	return fuse.DirEntry{Name: entry.GetName(), Mode: convertMode(entry.Mode), Ino: entry.ComputeInodeNumber()}
 }
 
-func (h *directoryHandle) addEntries(
-	directory *namespace.Entry, startOffset int, add func(fuse.DirEntry, *namespace.Entry) bool,
-) {
+func (h *directoryHandle) addEntries(startOffset int, add func(fuse.DirEntry, *namespace.Entry) bool) {
 	addAt := func(offset int, name fuse.DirEntry, entry *namespace.Entry) bool {
 		name.Off = uint64(offset + 1)
 		return add(name, entry)
 	}
 	for offset := startOffset; offset < len(dotNames); offset++ {
-		name := fuse.DirEntry{Name: dotNames[offset], Mode: syscall.S_IFDIR, Ino: directory.ComputeInodeNumber()}
+		name := fuse.DirEntry{Name: dotNames[offset], Mode: syscall.S_IFDIR, Ino: h.directory.ComputeInodeNumber()}
 		if !addAt(offset, name, nil) {
 			return
 		}

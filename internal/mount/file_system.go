@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// permanentTimeout applies to what never changes: the attributes of a node, and the files within a run.
+	// permanentTimeout applies to what never changes: the files within a run, and most attributes.
 	permanentTimeout = 24 * time.Hour
 	// preferredReadBytes is st_blksize, and the kernel's own read-ahead.
 	preferredReadBytes = 128 << 10
@@ -36,12 +36,20 @@ type fileSystem struct {
 	nodes       *nodeTable
 	files       handleTable[namespace.File]
 	directories handleTable[directoryHandle]
+	times       *directoryTimeTable
+	deferrals   *deferralTable
+	failedReads failedReadTable
+	// keepsFailedNames means that the kernel keeps a name whose revalidation has failed with EIO.
+	keepsFailedNames bool
+	// invalidateAttributes makes the kernel send a GETATTR before its next use of a node.
+	invalidateAttributes func(nodeID uint64)
 }
 
 func newFileSystem(names *namespace.Namespace, logger *slog.Logger) *fileSystem {
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), names: names, logger: logger,
 		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, nodes: newNodeTable(names.GetRoot()),
+		times: newDirectoryTimeTable(), deferrals: newDeferralTable(),
 	}
 }
 
@@ -51,8 +59,7 @@ func (s *fileSystem) convertError(operation, path string, err error) fuse.Status
 	case errors.Is(err, fs.ErrNotExist):
 		return fuse.ENOENT
 	case errors.Is(err, namespace.ErrStale):
-		// The kernel resolves the path again, and repeats the system call once.
-		return fuse.Status(syscall.ESTALE)
+		return statusStale
 	case errors.Is(err, errCallerKilled):
 		return fuse.EINTR
 	case errors.Is(err, objectio.ErrPermissionDenied):
@@ -105,32 +112,37 @@ func (s *fileSystem) setEntry(out *fuse.EntryOut, entry *namespace.Entry, timeou
 	out.NodeId = s.nodes.addLookup(entry)
 	out.Attr = s.convertAttributes(entry)
 	out.SetEntryTimeout(timeout)
-	out.SetAttrTimeout(permanentTimeout)
-}
-
-func (s *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	parent := s.nodes.getEntry(in.NodeId)
-	startTime := time.Now()
-	lookUp := func() (namespace.Entry, error) { return s.names.LookUp(*parent, name) }
-	entry, err := runUntilKilled(in.Pid, lookUp, nil)
-	if errors.Is(err, fs.ErrNotExist) && parent.BelongsToRun() {
-		// Each samtools command looks for two other index files. Node ID 0 makes the kernel cache the absence.
-		*out = fuse.EntryOut{}
-		out.SetEntryTimeout(namespace.ComputeRemainingTimeout(namespace.MaxKernelTimeout, startTime))
-		return fuse.OK
+	// Only GetAttr has the time of an outer directory.
+	if !isOuterDirectory(entry) && !s.deferrals.hasLookups(out.NodeId) {
+		out.SetAttrTimeout(permanentTimeout)
 	}
-	if err != nil {
-		return s.convertError("lookup", parent.ID.Path+name, err)
-	}
-	s.setEntry(out, &entry, namespace.ComputeRemainingTimeout(selectEntryTimeout(parent, &entry), startTime))
-	return fuse.OK
 }
 
 func (s *fileSystem) Forget(nodeID, lookupCount uint64) { s.nodes.forgetLookups(nodeID, lookupCount) }
 
 func (s *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	out.Attr = s.convertAttributes(s.nodes.getEntry(in.NodeId))
-	out.SetTimeout(permanentTimeout)
+	status := s.waitForDeferredLookup(&in.InHeader)
+	if status != fuse.OK {
+		return status
+	}
+	entry, timeout := s.nodes.getEntry(in.NodeId), permanentTimeout
+	out.Attr = s.convertAttributes(entry)
+	if isOuterDirectory(entry) {
+		startTime := time.Now()
+		modifiedAt, isShared := s.times.getTime(entry.ID, in.Pid, func() error {
+			_, err := s.listDirectory(entry)
+			return err
+		})
+		// tar compares the change time from before the open, so that stays constant.
+		out.SetTimes(&modifiedAt, &modifiedAt, nil)
+		timeout = 0
+		if isShared {
+			timeout = namespace.ComputeRemainingTimeout(directoryTimeAge, startTime)
+		}
+	}
+	if !s.deferrals.hasLookups(in.NodeId) {
+		out.SetTimeout(timeout)
+	}
 	return fuse.OK
 }
 
@@ -152,7 +164,9 @@ func (s *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		var err error
 		file, err = runUntilKilled(in.Pid, open, (*namespace.File).Close)
 		if err != nil {
-			return s.convertError("open", entry.ID.Path, err)
+			status := s.convertError("open", entry.ID.Path, err)
+			s.recordWalk(in.Pid, status, 0)
+			return status
 		}
 	}
 	s.nodes.getNode(in.NodeId).firstOpen.Do(func() { s.storeFetchedContent(in.NodeId, file) })
@@ -179,27 +193,10 @@ func (s *fileSystem) storeFetchedContent(nodeID uint64, file *namespace.File) {
 }
 
 // Init precedes all requests.
-func (s *fileSystem) Init(server *fuse.Server) { s.server = server }
-
-// Read never returns fewer bytes than the file has, which the kernel would take for its end.
-func (s *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
-	file := s.files.getHandle(in.Fh)
-	size := file.GetInfo().Size
-	offset := int64(min(in.Offset, uint64(size)))
-	destination = destination[:min(int64(in.Size), size-offset)]
-	var err error
-	switch {
-	case len(destination) == 0:
-	case s.cache != nil:
-		err = s.cache.readAt(file, destination, offset)
-	default:
-		err = file.ReadAt(destination, offset)
-	}
-	if err != nil {
-		s.reportFailure("read", file.GetInfo().Key, err)
-		return nil, fuse.EIO
-	}
-	return fuse.ReadResultData(destination), fuse.OK
+func (s *fileSystem) Init(server *fuse.Server) {
+	s.server, s.keepsFailedNames = server, isKernelAtLeast(7, 3)
+	// A negative offset spares the page cache. It fails for a node that the kernel does not have.
+	s.invalidateAttributes = func(nodeID uint64) { _ = server.InodeNotify(nodeID, -1, 0) }
 }
 
 func (s *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {

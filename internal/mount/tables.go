@@ -16,6 +16,13 @@ type nodeTable struct {
 	nodes      map[uint64]*node
 	nodesByID  map[namespace.ID]*node
 	lastNodeID uint64
+	// children holds the names that the kernel may revalidate, with their latest nodes.
+	children map[childKey]*node
+}
+
+type childKey struct {
+	parentID uint64
+	name     string
 }
 
 type node struct {
@@ -24,12 +31,14 @@ type node struct {
 	// lookupCount is the number of replies with this node that the kernel has not forgotten.
 	lookupCount uint64
 	firstOpen   sync.Once
+	// key is the only one that nodeTable.children may have for this node.
+	key childKey
 }
 
 func newNodeTable(root namespace.Entry) *nodeTable {
 	return &nodeTable{
 		nodes:     map[uint64]*node{fuse.FUSE_ROOT_ID: {nodeID: fuse.FUSE_ROOT_ID, entry: root, lookupCount: 1}},
-		nodesByID: map[namespace.ID]*node{}, lastNodeID: fuse.FUSE_ROOT_ID,
+		nodesByID: map[namespace.ID]*node{}, lastNodeID: fuse.FUSE_ROOT_ID, children: map[childKey]*node{},
 	}
 }
 
@@ -68,7 +77,38 @@ func (t *nodeTable) forgetLookups(nodeID, lookupCount uint64) {
 	if found.lookupCount == 0 {
 		delete(t.nodes, nodeID)
 		delete(t.nodesByID, found.entry.ID)
+		t.removeKey(found)
 	}
+}
+
+// removeKey requires the mutex.
+func (t *nodeTable) removeKey(child *node) {
+	if t.children[child.key] == child {
+		delete(t.children, child.key)
+	}
+}
+
+// setChild requires a node ID from addLookup.
+func (t *nodeTable) setChild(parentID uint64, name string, nodeID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	child := t.nodes[nodeID]
+	t.removeKey(child)
+	child.key = childKey{parentID, name}
+	t.children[child.key] = child
+}
+
+func (t *nodeTable) removeChild(parentID uint64, name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.children, childKey{parentID, name})
+}
+
+// findChild returns nil if the kernel has no node for the name.
+func (t *nodeTable) findChild(parentID uint64, name string) *node {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.children[childKey{parentID, name}]
 }
 
 // handleTable numbers the open files or the open directories.

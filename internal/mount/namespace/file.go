@@ -206,6 +206,10 @@ func (f *File) ReadAt(destination []byte, offset int64) error {
 		copy(destination, (*content)[offset:][:len(destination)])
 		return nil
 	}
+	if f.reader == nil {
+		// The read of a killed process may outlast Close.
+		return objectio.ErrClosed
+	}
 	readCount, err := f.reader.ReadAt(destination, offset)
 	if readCount == len(destination) {
 		return nil

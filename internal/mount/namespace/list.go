@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -126,11 +127,12 @@ func (n *Namespace) listOtherEntries(
 ) (_ []Entry, hasOmissions bool, _ error) {
 	var files []Entry
 	var subdirectoryPrefixes []string
-	hasHiddenObject := false
+	hasHiddenObject, keyCount, startTime := false, 0, time.Now()
 	for listed, err := range n.objects.List(n.ctx, n.bucket, objectio.ListOptions{Prefix: prefix, Delimiter: "/"}) {
 		if err != nil {
 			return nil, false, err
 		}
+		keyCount++
 		name := strings.TrimSuffix(listed.Key[len(prefix):], "/")
 		switch {
 		case listed.Key == prefix:
@@ -146,6 +148,7 @@ func (n *Namespace) listOtherEntries(
 			files = append(files, newPlainFile(listed.ObjectInfo))
 		}
 	}
+	n.segmentCost.recordListing(keyCount, time.Since(startTime))
 	if hasHiddenObject {
 		err := n.confirmHidden(prefix, required)
 		if err != nil {

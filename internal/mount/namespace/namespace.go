@@ -78,6 +78,7 @@ type Namespace struct {
 	deniedManifests    observationCache[bool]
 	visibleDirectories observationCache[bool]
 	segments           observationCache[segment]
+	segmentCost        segmentCost
 	// evidenceKeys maps a prefix to the key of a plain object or a manifest that has made it visible.
 	evidenceKeys hintTable[string]
 	// unshadowedKeys holds the plain objects that had no directory of the same name.

@@ -269,3 +269,39 @@ func TestWalkWaitsTwiceForTheMetadataServers(t *testing.T) {
 		}), 3, "one round trip opens the third file")
 	})
 }
+
+func TestSlowLinkListsSingleDirectories(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		const directoryCount = 100
+		f.publishDirectories("42", directoryCount, 0)
+		f.putObject("42/Data/099/other", "", client.PutOptions{})
+		directories, err := f.List(f.requireEntry("42/Data"))
+		require.NoError(t, err)
+		for _, node := range f.cluster.ListNodes("") {
+			f.cluster.Network.SetBandwidth(node.Config.Name, "reader", 20_000)
+		}
+		measureListings := func(directories []Entry) (_ time.Duration, entryCount int) {
+			time.Sleep(2 * maxSegmentAge)
+			startTime := time.Now()
+			for _, directory := range directories {
+				entries, err := f.List(directory)
+				require.NoError(t, err)
+				entryCount += len(entries)
+			}
+			return time.Since(startTime), entryCount
+		}
+		segmentDuration, _ := measureListings(directories[:1])
+		require.Greater(t, segmentDuration, maxSegmentAge)
+		totalDuration, entryCount := measureListings(directories)
+		require.Equal(t, 10*directoryCount+1, entryCount)
+		require.Less(t, totalDuration, directoryCount*segmentDuration/10)
+	})
+}
+
+func TestSegmentsStayOnALinkWithALongRoundTrip(t *testing.T) {
+	var cost segmentCost
+	cost.recordSegment(time.Second)
+	require.False(t, cost.allowsSegments())
+	cost.recordListing(10, time.Second)
+	require.True(t, cost.allowsSegments())
+}

@@ -61,7 +61,11 @@ func (n *Namespace) newSegmentLoader(t *tree, index int) func() (segment, error)
 		if endIndex <= len(files) {
 			options.LastKey = runPrefix + files[endIndex-1].Path
 		}
+		startTime := time.Now()
 		page, err := objectio.ListBulkPage(n.ctx, n.objects, n.bucket, options)
+		if (err == nil) && (len(page.Entries) > maxSmallListingKeyCount) {
+			n.segmentCost.recordSegment(time.Since(startTime))
+		}
 		observed := segment{isTruncated: page.IsTruncated}
 		for _, entry := range page.Entries {
 			path := entry.Key[len(runPrefix):]
@@ -74,10 +78,10 @@ func (n *Namespace) newSegmentLoader(t *tree, index int) func() (segment, error)
 	}
 }
 
-// loadExclusiveLayer returns the layer of the directory's own run if that alone contributes to prefix, or else nil.
-// The kernel may cache the conclusion for kernelTimeout.
+// loadExclusiveLayer returns the layer of the directory's own run if segments show that it alone contributes to prefix,
+// or else nil. The kernel may cache the conclusion for kernelTimeout.
 func (n *Namespace) loadExclusiveLayer(directory Entry, prefix string, kernelTimeout time.Duration) ([]layer, error) {
-	if (directory.run == nil) || !isValidKey(prefix) {
+	if (directory.run == nil) || !isValidKey(prefix) || !n.segmentCost.allowsSegments() {
 		return nil, nil
 	}
 	t, err := n.loadTree(directory.run)
@@ -86,7 +90,7 @@ func (n *Namespace) loadExclusiveLayer(directory Entry, prefix string, kernelTim
 	}
 	scope := t.findScope(prefix)
 	isOwned, err := n.isOwnedByRun(scope, allowAge(maxSegmentAge, kernelTimeout))
-	if (err == nil) && (prefix == directory.ID.Path) {
+	if (err == nil) && (prefix == directory.ID.Path) && n.segmentCost.allowsSegments() {
 		n.prepareNextListings(scope)
 	}
 	if !isOwned {
