@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"iter"
 	"maps"
 	"net/http"
 	"net/url"
@@ -96,32 +95,6 @@ func (t *s3Target) openBucket(
 		}
 	}
 	return bucket, convertS3Error(err)
-}
-
-func (t *s3Target) listKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		input := &s3.ListObjectsV2Input{Bucket: &t.bucket, Prefix: &prefix, EncodingType: types.EncodingTypeUrl}
-		for pages := s3.NewListObjectsV2Paginator(t.client, input); pages.HasMorePages(); {
-			page, err := pages.NextPage(ctx)
-			if err != nil {
-				yield("", convertS3Error(err))
-				return
-			}
-			for _, object := range page.Contents {
-				if !yield(decodeListedKey(object.Key, page.EncodingType)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// decodeListedKey unescapes key only if the reply says that the store has escaped it.
-func decodeListedKey(key *string, encoding types.EncodingType) (string, error) {
-	if encoding != types.EncodingTypeUrl {
-		return aws.ToString(key), nil
-	}
-	return url.QueryUnescape(aws.ToString(key))
 }
 
 func (t *s3Target) openObject(ctx context.Context, object targetObject) (io.ReadCloser, error) {

@@ -106,6 +106,8 @@ func (t *s3Target) completeUpload(ctx context.Context, w *write) error {
 	output, err := t.client.CompleteMultipartUpload(ctx, input)
 	if err == nil {
 		t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp)
+	} else {
+		t.created.recordCreation(w.key, convertS3Error(err))
 	}
 	return convertS3Error(err)
 }

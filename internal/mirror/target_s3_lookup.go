@@ -35,11 +35,33 @@ const (
 type createdObjects struct {
 	mutex  sync.Mutex
 	stamps map[xxh3.Uint128]stamp
+	// keyHashes has the keys that were created or found to exist. MinIO lists no a/b while a has a delete marker.
+	keyHashes map[uint64]bool
 }
 
 func hashETag(key, etag string) xxh3.Uint128 { return xxh3.HashString128(etag + " " + key) }
 
+// recordCreation follows a conditional creation of key, which has ended with err.
+func (c *createdObjects) recordCreation(key string, err error) {
+	if (err != nil) && !errors.Is(err, objectio.ErrPreconditionFailed) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if (c.keyHashes == nil) || (len(c.keyHashes) == maxCreatedCount) {
+		c.keyHashes = map[uint64]bool{}
+	}
+	c.keyHashes[xxh3.HashString(key)] = true
+}
+
+func (c *createdObjects) hasKey(key string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.keyHashes[xxh3.HashString(key)]
+}
+
 func (c *createdObjects) addObject(key, etag string, s stamp) {
+	c.recordCreation(key, nil)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if (c.stamps == nil) || (len(c.stamps) == maxCreatedCount) {
@@ -157,27 +179,21 @@ func (t *s3Target) checkLeadingSlash(ctx context.Context, key string) error {
 func (l *s3Lookup) listRange(ctx context.Context, indexes []int) error {
 	for decidedCount := len(indexes); min(decidedCount, len(indexes)) >= minKeysPerListing; {
 		// A listing starts after a key, so the first one is left to HeadObject.
-		input := &s3.ListObjectsV2Input{
-			Bucket: &l.bucket, Prefix: &l.prefix, StartAfter: &l.keys[indexes[0]], EncodingType: types.EncodingTypeUrl,
-		}
+		startKey := l.keys[indexes[0]]
 		indexes = indexes[1:]
-		page, err := l.client.ListObjectsV2(ctx, input)
+		// Both are prefixes of startKey, so the higher is the longer.
+		prefix := max(l.prefix, findCommonDirectory(startKey, l.keys[indexes[len(indexes)-1]]))
+		page, err := l.listPage(ctx, prefix, startKey)
 		if err != nil {
 			// The store may refuse that key, and HeadObject reports any other failure too.
 			return ctx.Err()
 		}
-		listed := make(map[string]types.Object, len(page.Contents))
-		lastKey := ""
-		for _, object := range page.Contents {
-			key, err := decodeListedKey(object.Key, page.EncodingType)
-			if err != nil {
-				return err
-			}
-			listed[key] = object
-			lastKey = max(lastKey, key)
+		listed := make(map[string]types.Object, len(page.objects))
+		for _, object := range page.objects {
+			listed[*object.Key] = object
 		}
 		decidedCount = 0
-		for (len(indexes) > 0) && (!aws.ToBool(page.IsTruncated) || (l.keys[indexes[0]] <= lastKey)) {
+		for (len(indexes) > 0) && (!page.isTruncated || (l.keys[indexes[0]] <= page.lastKey)) {
 			if l.decideKey(indexes[0], listed) {
 				decidedCount++
 			}
@@ -191,7 +207,7 @@ func (l *s3Lookup) listRange(ctx context.Context, indexes []int) error {
 func (l *s3Lookup) decideKey(index int, listed map[string]types.Object) (isDecided bool) {
 	key := l.keys[index]
 	object, isListed := listed[key]
-	l.isDecided[index] = !isListed
+	l.isDecided[index] = !isListed && !l.created.hasKey(key)
 	if isListed && !l.needsStamps {
 		s, isCreated := l.created.findStamp(key, aws.ToString(object.ETag))
 		info := objectio.ObjectInfo{Key: key, Version: 1, Size: aws.ToInt64(object.Size), Checksum: s.checksum}

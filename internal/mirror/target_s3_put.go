@@ -109,6 +109,8 @@ func (t *s3Target) putIfAbsent(ctx context.Context, w *write) error {
 	output, err := t.client.PutObject(ctx, input, w.setExpires)
 	if err == nil {
 		t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp)
+	} else {
+		t.created.recordCreation(w.key, convertS3Error(err))
 	}
 	return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
 }

@@ -578,6 +578,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Mirroring
 
+- [A run was never mirrored to MinIO beside one with a longer name](minio-listing-ends-early.md)
 - [A mirror replaced the only copy of a version that a recovery had lost](mirror-overwrites-lost-version.md)
 - [A run that was failed back was never deleted or replaced](mirror-keeps-failed-back-run.md)
 - [A failback wrote a manifest beside unreadable files](mirror-manifest-precedes-reclaimed-files.md)

@@ -103,3 +103,38 @@ func TestMirrorToMinIO(t *testing.T) {
 	require.Contains(t, m.runMirror(1).Stderr, `would store it as "key"`)
 	m.mc.requireFailure("does not exist", "stat", m.getPath("key"))
 }
+
+// After a key of run-42/, MinIO counts those of run-42-repeat/ toward its page, and reports the end too early.
+func TestMirrorToMinIOBesideRunWithLongerName(t *testing.T) {
+	m := startMinIOTarget(t)
+	for index := range 1200 {
+		m.writeFile(fmt.Sprintf("tiles/lane-%d/%04d", index%2, index), []byte("tile"))
+	}
+	for _, name := range []string{"run-42-repeat", "run-42", "run-420"} {
+		m.cluster.RunSuccessfully("publish", filepath.Join(m.directory, "tiles"), m.bucket+"/"+name)
+		m.runMirror(0)
+		m.mc.run("stat", m.getPath(name+"/manifest.json"))
+	}
+	m.cluster.RunSuccessfully("rm", "--recursive", m.bucket+"/run-42")
+	m.cluster.RunSuccessfully("rm", "--recursive", m.bucket+"/run-420")
+	m.mirrorDeletes()
+	for _, name := range []string{"run-42/", "run-420/"} {
+		require.Empty(t, m.mc.run("ls", "--recursive", m.getPath(name)), name)
+	}
+}
+
+// MinIO lists no key below one that has a delete marker.
+func TestMirrorToMinIOBelowDeletedKey(t *testing.T) {
+	m := startMinIOTarget(t)
+	m.runMirror(0)
+	m.mc.run("version", "enable", m.getPath(""))
+	m.mc.run("cp", m.writeFile("other", []byte("other")), m.getPath("run/lane"))
+	m.mc.run("rm", m.getPath("run/lane"))
+	for index := range 40 {
+		m.writeFile(fmt.Sprint("tiles/lane/", index), []byte("tile"))
+	}
+	m.cluster.RunSuccessfully("publish", filepath.Join(m.directory, "tiles"), m.bucket+"/run")
+	m.runMirror(0)
+	m.mc.run("stat", m.getPath("run/manifest.json"))
+	m.runMirror(0)
+}
