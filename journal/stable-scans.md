@@ -40,6 +40,16 @@ The manifest takes its modes and directory times from the confirming scan, and p
 One `open`, `fstat` and `fstatfs` for each directory instead of an `lstat`, and a map entry. No request to the cluster. On a share with caches, each command waits once for their lifetime, and again after each change.
 On a share, an excluded entry that changes more often than one listing plus that wait now fails the command, since nothing shows which entry it was.
 
+That refusal cannot be lifted where a daemon caches, as sshfs and rclone do. If the changes are closer than the cache's lifetime, each listing may have been fetched during one of them.
+A selected file that is replaced at those moments is then missing from every listing, and the client sees the same listings and timestamps as if only an excluded entry had changed.
+
+| Option | Why not |
+|---|---|
+| Accept several equal listings, as v0.5.0 did with two | It only lowers the probability of an omitted file. The model below has such a file |
+| Compare the directory's change time with the time of the listing | Any process may have filled the cache, so that time is known only to within its lifetime |
+| inotify | It sees no change by another host |
+| `AT_STATX_FORCE_SYNC` | It bypasses only the kernel's cache. It could shorten the quiet period of SMB on Linux from `actimeo`, 1 s by default, to one listing. It was not built, since no SMB was available to test it |
+
 ## Test
 
 `TestManifestEqualsTheDirectoryAtOneInstant` mounts a model through FUSE. It omits and repeats the names that change during a listing, has timestamps of up to 2 s with a skewed clock, caches, and unstable inode numbers,

@@ -12,6 +12,10 @@ The renewals after their commit now report a file that was deleted just before i
 **Limit.** After `stage_timeout`, and for an S3 tool at any time, nothing records that an upload was incomplete. The delete is reported but not prevented, since the file and the manifest have different shards.
 The fault workload had accepted success in that race. It now also accepts this error, only beside a delete by name, and requires that the run then lacks a file.
 
+Two lasting records of an interrupted `publish` were considered, and not built. Refusing immutable objects that no manifest lists, or files that name a higher file count,
+also refuses for good a run whose manifest and unwanted files were deleted on purpose. A row that outlives the intent has no event that ends it if the user finishes the upload with another tool, and omits a file.
+Either needs an option that overrides it, and neither covers an S3 tool.
+
 **Cost.** No further request. The command is refused for `stage_timeout` instead of 15 s.
 
 **Test.** `TestPublishInPlaceRefusesTheFilesOfAnInterruptedPublisher`, `TestPublishInPlaceReportsADeleteJustBeforeItsCommit`.

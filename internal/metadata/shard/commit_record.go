@@ -29,7 +29,9 @@ func validateRecordChunk(command *protocol.Command) error {
 	case chunk == nil:
 		return nil
 	case command.Revision < protocol.Revision5:
-		return newInvalidError("a commit record needs v0.6.0 on every metadata server")
+		// The sender has seen that revision in a later map.
+		return protocol.Errorf(protocol.Code_STALE_MAP,
+			"a commit record needs revision %d, and the leader's map has %d", protocol.Revision5, command.Revision)
 	case len(record.GetChecksum()) != recordChecksumSize:
 		return newInvalidError("the commit record has a checksum of %d bytes, expected %d",
 			len(record.GetChecksum()), recordChecksumSize)

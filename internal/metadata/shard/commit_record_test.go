@@ -68,3 +68,9 @@ func TestRunUploadHasStageTimeoutWhileEveryCommandAsksForIt(t *testing.T) {
 		})
 	}
 }
+
+func TestCommitRecordIsRetriedUntilTheLeaderHasItsRevision(t *testing.T) {
+	command := newRecordChunk("owner", 1, 1)
+	command.BucketId, command.Revision = 1, protocol.Revision4
+	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(ValidateCommand(command)))
+}
