@@ -132,6 +132,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A publisher that was killed during its commit blocked a write-once prefix](killed-commit-blocks-prefix.md)
 - [A killed `publish` with a create grant kept its space for a day](killed-publish-keeps-space.md)
 - [A publisher that stalled past its claim made both publishers fail](stalled-publisher-fails-both.md)
+- [`publish` read a slow source three files at a time](publish-reads-slow-source-serially.md)
 - [A name that was listed twice broke a manifest, and ended `publish --until`](listing-repeats-name.md)
 - [`publish --until` omitted the last files of a share with cached listings](until-omits-files-of-cached-share.md)
 - [`publish --until` recorded a mode that the file no longer had](until-omits-chmod.md)

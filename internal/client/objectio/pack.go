@@ -5,8 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
@@ -29,9 +28,6 @@ const (
 	minMemberBytes, minSpanBytes = 40, 56
 	// These count their elements; see rpc.ComputeElementLimit. A smaller member lacks one for each 10 bytes.
 	memberElementCount, spanElementCount = 6, 2
-	// A pack is read by up to maxPackReaders goroutines, to hide the latency of a network share.
-	maxPackReaders   = 8
-	membersPerReader = 64
 )
 
 // PackEntry names an object of a pack.
@@ -49,6 +45,8 @@ type PackPlan struct {
 	target Target
 	// inlineLimitBytes is the size above which an object becomes a span.
 	inlineLimitBytes int
+	// readers is shared by the plans of one PlanPacks.
+	readers *packReaders
 }
 
 func (p PackPlan) computeStoredSize(entry PackEntry) int {
@@ -93,8 +91,9 @@ func (c *Client) PlanPacks(ctx context.Context, bucket string, entries []PackEnt
 		return entries[index].Key
 	})
 	var plans []PackPlan
+	readers := newPackReaders()
 	for _, indexes := range groups {
-		shardPlan := PackPlan{target: Target{bucket: bucket, Incarnation: incarnation}}
+		shardPlan := PackPlan{target: Target{bucket: bucket, Incarnation: incarnation}, readers: readers}
 		shardPlan.Entries = make([]PackEntry, len(indexes))
 		for position, index := range indexes {
 			shardPlan.Entries[position] = entries[index]
@@ -185,20 +184,11 @@ func BuildPack(ctx context.Context, plan PackPlan, read MemberReader) (*Pack, er
 		data: buffer.Get(offsets[len(plan.Entries)]), plan: plan, read: read,
 	}
 	pack.Target.Key = plan.Entries[0].Key
-	group, ctx := errgroup.WithContext(ctx)
-	readerCount := min(1+len(plan.Entries)/membersPerReader, maxPackReaders)
-	for readerIndex := range readerCount {
-		group.Go(func() (err error) {
-			options := &PutOptions{}
-			for index := readerIndex; (index < len(plan.Entries)) && (err == nil); index += readerCount {
-				stored := pack.data.Bytes[offsets[index]:offsets[index+1]]
-				entry := plan.Entries[index]
-				pack.Members[index], err = buildMember(ctx, entry, stored, offsets[index], read, options)
-			}
-			return err
-		})
-	}
-	err := group.Wait()
+	err := plan.readers.readMembers(ctx, len(plan.Entries), func(ctx context.Context, index int) (err error) {
+		stored := pack.data.Bytes[offsets[index]:offsets[index+1]]
+		pack.Members[index], err = buildMember(ctx, plan.Entries[index], stored, offsets[index], read)
+		return err
+	})
 	if err != nil {
 		pack.Release()
 		return nil, err
@@ -206,10 +196,12 @@ func BuildPack(ctx context.Context, plan PackPlan, read MemberReader) (*Pack, er
 	return pack, nil
 }
 
+// reusedOptions saves an allocation for each member.
+var reusedOptions = sync.Pool{New: func() any { return &PutOptions{} }}
+
 // buildMember encrypts the object into stored, the part of its pack at packOffset. If that is empty, it is inline.
-// It overwrites options, which saves an allocation.
 func buildMember(
-	ctx context.Context, entry PackEntry, stored []byte, packOffset int, read MemberReader, options *PutOptions,
+	ctx context.Context, entry PackEntry, stored []byte, packOffset int, read MemberReader,
 ) (*protocol.PackMember, error) {
 	member := &protocol.PackMember{Key: entry.Key}
 	content := stored
@@ -218,6 +210,8 @@ func buildMember(
 		content = member.InlineData
 	}
 	content = content[:entry.Size]
+	options := reusedOptions.Get().(*PutOptions)
+	defer reusedOptions.Put(options)
 	*options = PutOptions{}
 	checksum, err := read(ctx, entry, content, options)
 	if err != nil {
