@@ -27,7 +27,7 @@ func TestIdleSequencesAreChargedToTheMemoryBudget(t *testing.T) {
 			reader := f.openObject("key", client.GetOptions{})
 			read(reader)
 			require.Less(t, objects.GetAvailableMemory(), int64(client.DefaultMemoryLimit-4<<20), name)
-			time.Sleep(time.Minute)
+			time.Sleep(2 * time.Minute)
 			require.EqualValues(t, client.DefaultMemoryLimit, objects.GetAvailableMemory(), name)
 			assertReadAt(t, reader, data, 0, 1<<20)
 			require.NoError(t, reader.Close())

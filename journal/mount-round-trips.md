@@ -58,7 +58,7 @@ So 3,000 readers on 256 shards send at most 10 listings a second each for one to
 | No listing after a run's first open | It would hide later objects and nested runs, which appear within 0.3 s. With one server at 0.3 to 0.7 s, `diff` therefore still takes about 3.5 s for 301 files, 5.5 s for 2,001 and 34 s for 20,001, where `download` takes 1 to 4 s |
 | A watch in place of the listings | Its empty reply is not confirmed by a quorum |
 | Refreshing segments for three round trips, like lookups | 256 listings in place of 187, and hardly fewer waits |
-| A `PackWindow` for the batches | With 300 KB/s on each connection, 60 MB took 84 to 92 s in place of 67. The mount took 43 s before all changes and object layout 3, and `download` takes 62 to 69 |
+| A `PackWindow` for the batches | With 300 KB/s on each connection, 60 MB took 84 to 92 s in place of 67. The mount took 43 s before all changes and object layout 3, and `download` takes 62 to 69. [A longer walk](bugs/mount-walk-left-slow-connections-idle.md) later closed that gap |
 | More processors than go-fuse has readers, against the wake-ups of `sysmon` | No gain above the noise. Context switches remain a third of the mount's CPU time |
 | A walk that ends 10 s after its last read | On a slow link it discarded the batch that its reader awaited, and fetched twice the bytes |
 

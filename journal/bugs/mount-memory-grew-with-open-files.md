@@ -15,7 +15,7 @@ Found by a tester, a model. With ordinary jobs, the mount or a Go program reache
 A file gives up its content only once a Reader holds a lease on the same version. If the run is gone by then, the content stays, and stays counted. No message changes, so nothing does for 3,000 clients or 256 shards.
 
 **Cost.** A fetched file that stays open costs the lookup and the lease that any other open file has. A sequence whose read-ahead was discarded reads 128 KiB at a time for 16 MiB, which bounds the bytes fetched twice.
-A sequence without a call or a fetch for 15 s is removed, so idle files do not keep the budget. A listing outside runs still takes 160 bytes for each entry while it is being read.
+A sequence without a call or a fetch for 30 s is removed, so idle files do not keep the budget. A listing outside runs still takes 160 bytes for each entry while it is being read.
 
 **The cache of manifests.** Twelve jobs on twelve runs of 455,000 entries evicted each other's trees, and each lookup read a manifest again. A tree that is needed within 30 s of its eviction now stays while it is in use,
 up to 10 million entries in all, which one manifest may have anyway. Beyond that, they still evict each other. One pass over many runs keeps the limit of 2 million. An evicted tree that a handle refers to is reused.

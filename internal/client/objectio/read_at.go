@@ -12,7 +12,7 @@ const (
 	// maxSequenceCount bounds the idle sequences of one Reader.
 	maxSequenceCount = 32
 	// sequenceIdleTimeout returns the memory of an abandoned sequence to the other transfers.
-	sequenceIdleTimeout = 15 * time.Second
+	sequenceIdleTimeout = 30 * time.Second
 )
 
 // sequenceTable assigns the calls of ReadAt to sequences.

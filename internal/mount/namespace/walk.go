@@ -16,9 +16,10 @@ const (
 	// the file's size or minCreditedBytes. So it reaches its limit in three rounds, and wastes at most that multiple.
 	walkGrowthFactor = 16
 	minCreditedBytes = 32 << 10
-	// Between these limits, a walk holds what it reads in walkIdleTimeout, so its fetches suit a slow link too.
-	minWalkBytes = 2 << 20
-	maxWalkBytes = 64 << 20
+	// Between these limits, a walk holds what it reads in walkAheadDuration, so its fetches suit a slow link too.
+	walkAheadDuration = 20 * time.Second
+	minWalkBytes      = 2 << 20
+	maxWalkBytes      = 64 << 20
 	// maxTotalWalkBytes is divided equally among the walks that fetch. It also bounds the contents of all Files.
 	maxTotalWalkBytes = 256 << 20
 	// A file counts as minFileAheadBytes at least, which bounds the keys of a lookup. maxFileAheadBytes is the start of
@@ -152,8 +153,8 @@ func (w *walk) releaseExcess(limitBytes int64) {
 // computeAheadLimit returns the bytes that ahead may reach, in a walk that may hold shareBytes.
 func (w *walk) computeAheadLimit(shareBytes int64) int64 {
 	elapsed := max(time.Since(w.fetchStartedAt), time.Millisecond)
-	idleTimeoutBytes := float64(w.consumedBytes) * float64(walkIdleTimeout) / float64(elapsed)
-	return int64(min(max(idleTimeoutBytes, minWalkBytes), float64(shareBytes-w.skipped.byteCount)))
+	aheadBytes := float64(w.consumedBytes) * float64(walkAheadDuration) / float64(elapsed)
+	return int64(min(max(aheadBytes, minWalkBytes), float64(shareBytes-w.skipped.byteCount)))
 }
 
 // advanceWalk follows the first read of a run's file, or its close without one.
@@ -186,7 +187,12 @@ func (n *Namespace) extendWalk(w *walk, t *tree, shareBytes int64) (added []*Fil
 	}
 	// Each batch can double the files ahead, so there are few lookups, and a read of a pack serves several files.
 	canDouble := (w.creditFileCount >= len(w.ahead.files)) && (w.creditBytes >= w.ahead.byteCount)
-	if !canDouble || (w.ahead.byteCount > limitBytes/2) || (len(w.ahead.files) > limitCount/2) {
+	refillBytes := limitBytes / 2
+	if limitBytes < shareBytes-w.skipped.byteCount {
+		// On a slow link, the other servers would be idle while the slowest one completes a large batch.
+		refillBytes = limitBytes * 7 / 8
+	}
+	if !canDouble || (w.ahead.byteCount > refillBytes) || (len(w.ahead.files) > limitCount/2) {
 		return nil
 	}
 	limitCount = min(limitCount, len(w.ahead.files)+w.creditFileCount, len(t.manifest.Files)-1-w.position)

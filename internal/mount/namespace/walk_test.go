@@ -60,3 +60,25 @@ func TestWalkOutlastsASlowFetch(t *testing.T) {
 		require.Zero(t, countFiles())
 	})
 }
+
+func TestSlowWalkRefillsInSmallBatches(t *testing.T) {
+	const fileBytes, bytesPerSecond = 200_000, 1_000_000
+	var manifest runs.Manifest
+	for index := range 1000 {
+		manifest.Files = append(manifest.Files, runs.ManifestFile{Path: fmt.Sprintf("%03d", index), Size: fileBytes})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := &Namespace{}
+		info := objectio.ObjectInfo{Key: runs.ManifestName}
+		runTree := newTree(runs.New(nil).NewManifestCheck().NewStoredRun(info), manifest)
+		w := &walk{
+			creditFileCount: math.MaxInt32, creditBytes: math.MaxInt64, consumedBytes: bytesPerSecond,
+			fetchStartedAt: time.Now().Add(-time.Second),
+		}
+		require.Len(t, n.extendWalk(w, runTree, maxWalkBytes), 100, "the files of 20 s")
+		for range 15 {
+			w.position = w.ahead.removeFile(0).entry.fileIndex
+		}
+		require.Len(t, n.extendWalk(w, runTree, maxWalkBytes), 15)
+	})
+}
