@@ -34,7 +34,7 @@ func TestOpenFilesGiveUpTheirContentAndKeepTheirVersion(t *testing.T) {
 				require.Positive(t, f.getContentBytes())
 				time.Sleep(removalDelay)
 				f.removePrefix("42")
-				time.Sleep(3 * time.Minute)
+				time.Sleep(time.Minute)
 				require.Equal(t, removalDelay == 0, f.getContentBytes() > 0)
 				for file, expected := range contentsByFile {
 					actual := make([]byte, fileBytes)
