@@ -64,7 +64,8 @@ func (l *generationLease) checkGenerationLease() error {
 
 // runLeaseRenewals polls the witnesses whenever the lease has leaseRenewalAge.
 func (l *generationLease) runLeaseRenewals(
-	ctx context.Context, witnesses *witness.Client, router *routing.Router, getAppliedEpoch func() uint64,
+	ctx context.Context, witnesses *witness.Client, router *routing.Router, storeID uint64,
+	getAppliedEpoch func() uint64,
 ) {
 	for retryIndex := 0; ctx.Err() == nil; {
 		age := l.computeLeaseAge()
@@ -75,7 +76,7 @@ func (l *generationLease) runLeaseRenewals(
 		}
 		startTime := l.readLeaseTime()
 		pollCtx, cancel := context.WithTimeout(ctx, leasePollTimeout)
-		err := witnesses.FetchMaps(pollCtx)
+		err := witnesses.FetchMapsForLease(pollCtx, storeID)
 		cancel()
 		if (err == nil) && !router.View().HasRecoveryAfter(getAppliedEpoch()) {
 			l.confirmedAt.Store(&startTime)

@@ -244,7 +244,7 @@ func (s *Server) run() error {
 	s.startLookupForwarding()
 	s.workers.Go(func() {
 		witnesses := s.options.Agent.GetWitnessClient()
-		s.lease.runLeaseRenewals(s.ctx, witnesses, s.options.Router, s.member.GetAppliedEpoch)
+		s.lease.runLeaseRenewals(s.ctx, witnesses, s.options.Router, s.host.StoreID(), s.member.GetAppliedEpoch)
 	})
 	s.registerHandlers()
 	s.registerBackupHandlers(nodeID)

@@ -2667,7 +2667,9 @@ type GetWitnessRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// If positive, the response holds the witness's map changes after this epoch.
-	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	KnownEpoch uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// Set by a metadata store that renews its generation lease; see GetCachedMapResponse.store_activities.
+	LeaseStoreId  uint64 `protobuf:"fixed64,740,opt,name=lease_store_id,json=leaseStoreId,proto3" json:"lease_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2712,6 +2714,13 @@ func (x *GetWitnessRequest) GetStoreId() uint64 {
 func (x *GetWitnessRequest) GetKnownEpoch() uint64 {
 	if x != nil {
 		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *GetWitnessRequest) GetLeaseStoreId() uint64 {
+	if x != nil {
+		return x.LeaseStoreId
 	}
 	return 0
 }
@@ -3176,11 +3185,12 @@ const file_control_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +
 	"\x06report\x18\x03 \x01(\v2\x14.cpstore.GroupReportR\x06report\x12.\n" +
-	"\x13is_under_replicated\x18\x04 \x01(\bR\x11isUnderReplicated\"O\n" +
+	"\x13is_under_replicated\x18\x04 \x01(\bR\x11isUnderReplicated\"v\n" +
 	"\x11GetWitnessRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"\xe9\x01\n" +
+	"knownEpoch\x12%\n" +
+	"\x0elease_store_id\x18\xe4\x05 \x01(\x06R\fleaseStoreId\"\xe9\x01\n" +
 	"\x12GetWitnessResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12-\n" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12\x1b\n" +

@@ -803,6 +803,7 @@ func (m *GetWitnessRequest) CloneVT() *GetWitnessRequest {
 	r := new(GetWitnessRequest)
 	r.StoreId = m.StoreId
 	r.KnownEpoch = m.KnownEpoch
+	r.LeaseStoreId = m.LeaseStoreId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2104,6 +2105,9 @@ func (this *GetWitnessRequest) EqualVT(that *GetWitnessRequest) bool {
 		return false
 	}
 	if this.KnownEpoch != that.KnownEpoch {
+		return false
+	}
+	if this.LeaseStoreId != that.LeaseStoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4688,6 +4692,14 @@ func (m *GetWitnessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaseStoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaseStoreId))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.KnownEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpoch))
 		i--
@@ -5828,6 +5840,9 @@ func (m *GetWitnessRequest) SizeVT() (n int) {
 	}
 	if m.KnownEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownEpoch))
+	}
+	if m.LeaseStoreId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12144,6 +12159,16 @@ func (m *GetWitnessRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 740:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseStoreId", wireType)
+			}
+			m.LeaseStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaseStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

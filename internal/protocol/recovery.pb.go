@@ -73,10 +73,10 @@ type GetCachedMapResponse struct {
 	Map *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	// The node's latest revision, or 0 before revision 3.
 	Revision uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The metadata stores that have reached this witness so recently that they may have the generation lease.
-	ActiveStoreIds []uint64 `protobuf:"fixed64,4,rep,packed,name=active_store_ids,json=activeStoreIds,proto3" json:"active_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The metadata stores that have reached this witness in the last hour, with a count or for the generation lease.
+	StoreActivities []*StoreActivity `protobuf:"bytes,5,rep,name=store_activities,json=storeActivities,proto3" json:"store_activities,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetCachedMapResponse) Reset() {
@@ -130,11 +130,64 @@ func (x *GetCachedMapResponse) GetRevision() uint32 {
 	return 0
 }
 
-func (x *GetCachedMapResponse) GetActiveStoreIds() []uint64 {
+func (x *GetCachedMapResponse) GetStoreActivities() []*StoreActivity {
 	if x != nil {
-		return x.ActiveStoreIds
+		return x.StoreActivities
 	}
 	return nil
+}
+
+type StoreActivity struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The time since the store's latest request, rounded down.
+	IdleMs        uint64 `protobuf:"varint,2,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreActivity) Reset() {
+	*x = StoreActivity{}
+	mi := &file_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreActivity) ProtoMessage() {}
+
+func (x *StoreActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreActivity.ProtoReflect.Descriptor instead.
+func (*StoreActivity) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoreActivity) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreActivity) GetIdleMs() uint64 {
+	if x != nil {
+		return x.IdleMs
+	}
+	return 0
 }
 
 // BallotState is a witness's durable part in the agreement on recovered maps. See docs/internals/recovery.md.
@@ -153,7 +206,7 @@ type BallotState struct {
 
 func (x *BallotState) Reset() {
 	*x = BallotState{}
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +218,7 @@ func (x *BallotState) String() string {
 func (*BallotState) ProtoMessage() {}
 
 func (x *BallotState) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +231,7 @@ func (x *BallotState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotState.ProtoReflect.Descriptor instead.
 func (*BallotState) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{2}
+	return file_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BallotState) GetGenesisId() uint64 {
@@ -230,7 +283,7 @@ type BallotRequest struct {
 
 func (x *BallotRequest) Reset() {
 	*x = BallotRequest{}
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +295,7 @@ func (x *BallotRequest) String() string {
 func (*BallotRequest) ProtoMessage() {}
 
 func (x *BallotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +308,7 @@ func (x *BallotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotRequest.ProtoReflect.Descriptor instead.
 func (*BallotRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{3}
+	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BallotRequest) GetGenesisId() uint64 {
@@ -300,7 +353,7 @@ type BallotResponse struct {
 
 func (x *BallotResponse) Reset() {
 	*x = BallotResponse{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +365,7 @@ func (x *BallotResponse) String() string {
 func (*BallotResponse) ProtoMessage() {}
 
 func (x *BallotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +378,7 @@ func (x *BallotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotResponse.ProtoReflect.Descriptor instead.
 func (*BallotResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BallotResponse) GetNodeName() string {
@@ -370,7 +423,7 @@ type TermStarts struct {
 
 func (x *TermStarts) Reset() {
 	*x = TermStarts{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +435,7 @@ func (x *TermStarts) String() string {
 func (*TermStarts) ProtoMessage() {}
 
 func (x *TermStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +448,7 @@ func (x *TermStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStarts.ProtoReflect.Descriptor instead.
 func (*TermStarts) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TermStarts) GetStarts() []*TermStart {
@@ -438,7 +491,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +503,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +516,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InstallMapRequest) GetMap() *ClusterMap {
@@ -503,7 +556,7 @@ type GetReplicasResponse struct {
 
 func (x *GetReplicasResponse) Reset() {
 	*x = GetReplicasResponse{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +568,7 @@ func (x *GetReplicasResponse) String() string {
 func (*GetReplicasResponse) ProtoMessage() {}
 
 func (x *GetReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +581,7 @@ func (x *GetReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicasResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetReplicasResponse) GetNode() *Node {
@@ -594,7 +647,7 @@ type QuarantinedStore struct {
 
 func (x *QuarantinedStore) Reset() {
 	*x = QuarantinedStore{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +659,7 @@ func (x *QuarantinedStore) String() string {
 func (*QuarantinedStore) ProtoMessage() {}
 
 func (x *QuarantinedStore) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +672,7 @@ func (x *QuarantinedStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedStore.ProtoReflect.Descriptor instead.
 func (*QuarantinedStore) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuarantinedStore) GetPath() string {
@@ -676,7 +729,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +741,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +754,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaReport) GetGroupId() GroupID {
@@ -804,7 +857,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +869,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +882,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{10}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoverGroupsRequest) GetKnownEpoch() uint64 {
@@ -881,7 +934,7 @@ type GroupAssignment struct {
 
 func (x *GroupAssignment) Reset() {
 	*x = GroupAssignment{}
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +946,7 @@ func (x *GroupAssignment) String() string {
 func (*GroupAssignment) ProtoMessage() {}
 
 func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +959,7 @@ func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignment.ProtoReflect.Descriptor instead.
 func (*GroupAssignment) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{11}
+	return file_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupAssignment) GetGroupId() GroupID {
@@ -985,7 +1038,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_recovery_proto_msgTypes[12]
+	mi := &file_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1050,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[12]
+	mi := &file_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1063,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{12}
+	return file_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaRequest) GetGroupId() GroupID {
@@ -1043,7 +1096,7 @@ type ListNonemptyBucketsRequest struct {
 
 func (x *ListNonemptyBucketsRequest) Reset() {
 	*x = ListNonemptyBucketsRequest{}
-	mi := &file_recovery_proto_msgTypes[13]
+	mi := &file_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1108,7 @@ func (x *ListNonemptyBucketsRequest) String() string {
 func (*ListNonemptyBucketsRequest) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[13]
+	mi := &file_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1121,7 @@ func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{13}
+	return file_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListNonemptyBucketsRequest) GetShardId() ShardID {
@@ -1087,7 +1140,7 @@ type ListNonemptyBucketsResponse struct {
 
 func (x *ListNonemptyBucketsResponse) Reset() {
 	*x = ListNonemptyBucketsResponse{}
-	mi := &file_recovery_proto_msgTypes[14]
+	mi := &file_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1152,7 @@ func (x *ListNonemptyBucketsResponse) String() string {
 func (*ListNonemptyBucketsResponse) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[14]
+	mi := &file_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1165,7 @@ func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{14}
+	return file_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListNonemptyBucketsResponse) GetBucketIds() []BucketID {
@@ -1128,12 +1181,15 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x0erecovery.proto\x12\acpstore\x1a\x11cluster_map.proto\"+\n" +
 	"\rSurveyRequest\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\rR\brevision\"\xa0\x01\n" +
+	"\brevision\x18\x01 \x01(\rR\brevision\"\xbf\x01\n" +
 	"\x14GetCachedMapResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12%\n" +
 	"\x03map\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\rR\brevision\x12(\n" +
-	"\x10active_store_ids\x18\x04 \x03(\x06R\x0eactiveStoreIds\"\xdd\x01\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\x12A\n" +
+	"\x10store_activities\x18\x05 \x03(\v2\x16.cpstore.StoreActivityR\x0fstoreActivitiesJ\x04\b\x04\x10\x05\"C\n" +
+	"\rStoreActivity\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x17\n" +
+	"\aidle_ms\x18\x02 \x01(\x04R\x06idleMs\"\xdd\x01\n" +
 	"\vBallotState\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12'\n" +
@@ -1236,46 +1292,48 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_recovery_proto_goTypes = []any{
 	(*SurveyRequest)(nil),               // 0: cpstore.SurveyRequest
 	(*GetCachedMapResponse)(nil),        // 1: cpstore.GetCachedMapResponse
-	(*BallotState)(nil),                 // 2: cpstore.BallotState
-	(*BallotRequest)(nil),               // 3: cpstore.BallotRequest
-	(*BallotResponse)(nil),              // 4: cpstore.BallotResponse
-	(*TermStarts)(nil),                  // 5: cpstore.TermStarts
-	(*InstallMapRequest)(nil),           // 6: cpstore.InstallMapRequest
-	(*GetReplicasResponse)(nil),         // 7: cpstore.GetReplicasResponse
-	(*QuarantinedStore)(nil),            // 8: cpstore.QuarantinedStore
-	(*ReplicaReport)(nil),               // 9: cpstore.ReplicaReport
-	(*RecoverGroupsRequest)(nil),        // 10: cpstore.RecoverGroupsRequest
-	(*GroupAssignment)(nil),             // 11: cpstore.GroupAssignment
-	(*ReplicaRequest)(nil),              // 12: cpstore.ReplicaRequest
-	(*ListNonemptyBucketsRequest)(nil),  // 13: cpstore.ListNonemptyBucketsRequest
-	(*ListNonemptyBucketsResponse)(nil), // 14: cpstore.ListNonemptyBucketsResponse
-	(*ClusterMap)(nil),                  // 15: cpstore.ClusterMap
-	(*TermStart)(nil),                   // 16: cpstore.TermStart
-	(*Node)(nil),                        // 17: cpstore.Node
+	(*StoreActivity)(nil),               // 2: cpstore.StoreActivity
+	(*BallotState)(nil),                 // 3: cpstore.BallotState
+	(*BallotRequest)(nil),               // 4: cpstore.BallotRequest
+	(*BallotResponse)(nil),              // 5: cpstore.BallotResponse
+	(*TermStarts)(nil),                  // 6: cpstore.TermStarts
+	(*InstallMapRequest)(nil),           // 7: cpstore.InstallMapRequest
+	(*GetReplicasResponse)(nil),         // 8: cpstore.GetReplicasResponse
+	(*QuarantinedStore)(nil),            // 9: cpstore.QuarantinedStore
+	(*ReplicaReport)(nil),               // 10: cpstore.ReplicaReport
+	(*RecoverGroupsRequest)(nil),        // 11: cpstore.RecoverGroupsRequest
+	(*GroupAssignment)(nil),             // 12: cpstore.GroupAssignment
+	(*ReplicaRequest)(nil),              // 13: cpstore.ReplicaRequest
+	(*ListNonemptyBucketsRequest)(nil),  // 14: cpstore.ListNonemptyBucketsRequest
+	(*ListNonemptyBucketsResponse)(nil), // 15: cpstore.ListNonemptyBucketsResponse
+	(*ClusterMap)(nil),                  // 16: cpstore.ClusterMap
+	(*TermStart)(nil),                   // 17: cpstore.TermStart
+	(*Node)(nil),                        // 18: cpstore.Node
 }
 var file_recovery_proto_depIdxs = []int32{
-	15, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
-	15, // 1: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
-	15, // 2: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
-	15, // 3: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
-	16, // 4: cpstore.TermStarts.starts:type_name -> cpstore.TermStart
-	15, // 5: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
-	17, // 6: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
-	9,  // 7: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
-	15, // 8: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
-	9,  // 9: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
-	8,  // 10: cpstore.GetReplicasResponse.quarantined_stores:type_name -> cpstore.QuarantinedStore
-	11, // 11: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
-	16, // 12: cpstore.GroupAssignment.term_starts:type_name -> cpstore.TermStart
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
+	2,  // 1: cpstore.GetCachedMapResponse.store_activities:type_name -> cpstore.StoreActivity
+	16, // 2: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
+	16, // 3: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
+	16, // 4: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
+	17, // 5: cpstore.TermStarts.starts:type_name -> cpstore.TermStart
+	16, // 6: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
+	18, // 7: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
+	10, // 8: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
+	16, // 9: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
+	10, // 10: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
+	9,  // 11: cpstore.GetReplicasResponse.quarantined_stores:type_name -> cpstore.QuarantinedStore
+	12, // 12: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
+	17, // 13: cpstore.GroupAssignment.term_starts:type_name -> cpstore.TermStart
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -1290,7 +1348,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

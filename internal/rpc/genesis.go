@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"time"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -31,7 +33,17 @@ func compareGenesisIDs(clientID, serverID uint64) error {
 }
 
 func (c *serverConnection) checkGenesis() error {
-	return compareGenesisIDs(c.clientGenesisID, readGenesisID(c.server.options.GetGenesisID))
+	err := compareGenesisIDs(c.clientGenesisID, readGenesisID(c.server.options.GetGenesisID))
+	if err != nil {
+		c.server.genesisMismatchTime.Store(new(time.Now()))
+	}
+	return err
+}
+
+// HasRefusedOtherGenesis reports whether the server has refused a client of another genesis within interval.
+func (s *Server) HasRefusedOtherGenesis(interval time.Duration) bool {
+	mismatchTime := s.genesisMismatchTime.Load()
+	return (mismatchTime != nil) && (time.Since(*mismatchTime) < interval)
 }
 
 // recordServerGenesis precedes the start of the sender, and checks the requests that are already queued.

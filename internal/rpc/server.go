@@ -64,6 +64,8 @@ type Server struct {
 	methodFilter atomic.Pointer[func(protocol.Method) error]
 	// requestFilter is nil unless SetRequestFilter has set one.
 	requestFilter atomic.Pointer[func(request any) error]
+	// genesisMismatchTime is that of the latest refusal of a client of another genesis, or nil.
+	genesisMismatchTime atomic.Pointer[time.Time]
 	// tunnelPolicy is nil until AllowTunnels.
 	tunnelPolicy atomic.Pointer[tunnelPolicy]
 

@@ -27,6 +27,7 @@
     That is no known issue: the first recovery had adopted those entries, and the logs equal those of a crash just after the activation.
   - The control group continues from the latest map. If a cached map has overwritten the source's last entry, the activation still logs that entry.
     `TestKnownIssueRecoveryLogsOverwrittenMapChange` shows it. A fix needs to know which entries the recovered map contains, and an epoch does not identify an entry.
+    Today's data cannot tell: "set 5, then set 7" and "set 5, overwritten by set 6, then set 7" leave the same survivor and the same cached map. The map would have to list the first epoch of each Raft term. That is not built.
   - A restore from the saved copy of a passive replica writes no deferred record. The fence has logged a warning with their indexes.
     `TestKnownIssueRestoreOfSavedCommitsOmitsAuditRecord` shows it. A fix needs the records in the format of backups and imports.
 - **Rejected.** Dropping the records: an acknowledged delete that a surviving follower holds above its commit index would have none after `recover`.

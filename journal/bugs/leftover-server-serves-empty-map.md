@@ -37,7 +37,16 @@ a condition won twice, and `recover` then refused to dissolve that cluster.
 **Fix.** A cluster without a bucket is in use only once k + m storage servers have joined. A new cluster can store no stripe before that, and `init` requires as many.
 **Cost.** Its first `bucket create` waits for them. Tests: `TestEmptyClusterWithReinstalledStorageServersDeniesNoBucket`, and `TestClientWaitsUntilAStripeFits`, which replaces `TestClientWaitsForTheFirstStorageServer`.
 
-**Still open:** k + m empty storage servers. Two designs were reasoned, and not built. The refused connections of the original servers are evidence, but may come after the first client,
-or never after a power failure. A majority of the inventory's storage servers would decide it, but needs a new field in the node files of every existing cluster, which v0.5.0 cannot read.
-
 **Review.** A model that had not written the change for k + m servers saw both tests fail without it. `TestClientWaitsUntilAStripeFits` is stricter than the test that it replaces, since it also requires the wait.
+
+## k + m empty storage servers
+
+**Fix.** The original nodes and clients keep calling the metadata servers, which refuse their genesis. For 30 s after such a refusal, the leader of a cluster that has never had a bucket confirms no map.
+Clients and gateways since v0.4.0 need a confirmed map to report a missing bucket or to create one, so they report the cluster as unavailable. `ListBuckets` no longer falls back to a cached map without a bucket.
+
+**Safety.** It only adds refusals, and none once a bucket exists. The refusal of a genesis precedes the authentication, so anyone who knows the cluster ID can delay a new cluster's first bucket.
+
+**No fix for the rest.** Suppose that no original process has reached the leader. The emptied servers and the client then have the same files and get the same messages as in the first start of that inventory, with the other servers late.
+Any rule that lets the second create its first bucket lets the first deny one. Waiting for a majority of the inventory, or for all of it, only raises the number of emptied servers, and needs a new field in every node file.
+
+**Tests.** `TestEmptyClusterDeniesNoBucketWhileAnOriginalNodeRuns`. `TestKnownIssueEmptyClusterWithAStripeOfServersDeniesBucket` and `TestClientWaitsUntilAStripeFits` now silence the original processes first.

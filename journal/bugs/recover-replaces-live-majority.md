@@ -14,8 +14,26 @@ A refusal also keeps the writes from before the command.
 
 **Cost.** One map update for each request of counts, on a witness. `recover` waits until the lost servers have been silent for 8 s. Servers that the operator cannot stop must be cut off from the storage servers.
 
-**Limit.** A majority that regains the witnesses between the last survey and the fence can acknowledge writes until its next poll: `TestKnownIssueMajorityRegainsWitnessesDuringRecovery`. Witnesses of v0.5.0 report no stores.
+**Limit.** Witnesses of v0.5.0 report no stores.
 
 **Test.** `TestRecoveryRefusesWhileTheSilentMajorityReachesTheWitnesses`. The tester's script now stops at the refusal; a copy that accepts it finds no lost put.
 
 **Review.** A model that had not written the change checked the argument against the code, found no flaw, and reproduced the limit. The script's copy is as strict as the original.
+
+## A majority that returned during the run
+
+It regained the witnesses between the last survey and the fence, and acknowledged writes until its next poll. The recovery lost them without a word.
+
+**Fix.** A witness reports for an hour when it last heard of each store, by a count or a poll for the lease. Before the activation, `recover` fails if the group's silent servers have been heard of since the survey of its assignment began.
+They are fenced by then and keep their replicas, so a repetition that reaches them continues from those, with the writes. Both checks now also refuse for a single such server if all voters are silent, since a unanimous group needs no counts.
+
+**Safety.** The change only adds refusals. To acknowledge a write, the old generation needs its leader's poll on a quorum of the witnesses, and either all voters or a majority's counts on a quorum. The survey before the activation
+follows the end of its leases, and intersects those quorums. A write that a surveyed replica holds makes it a better copy. Ages are rounded down and counted from the answer's arrival, so a request can only seem later than it was.
+
+**Rejected.** Refusing leases during an open ballot would prevent those writes, but a coordinator that dies would then stop the intact shards.
+
+**Cost.** 9 bytes and one map update for each poll, once a second for each metadata server. Nothing depends on the clients or shards.
+
+**Limits.** The times are in a witness's memory, and the start of the survey in the command's. So a repeated command proceeds, as its error says, and then loses those writes like any other that only silent servers have.
+
+**Tests.** `TestRecoveryKeepsWritesOfAMajorityThatRegainsTheWitnesses`, `TestRecoveryRefusesWhileOneOfAllSilentVotersHasTheLease`.

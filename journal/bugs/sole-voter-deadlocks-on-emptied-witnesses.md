@@ -19,3 +19,11 @@ A sole voter needs no batch to resume, so its guard is the fence that refuses it
 **Review.** A model that had not written the change found that the exception also covered a store whose count had been refused, which proves that a copy has run.
 If its fence failed until the witnesses were emptied, it passed, and a get missed the copy's acknowledged put: in 10 of 10 runs, and in none before the change. `TestFencedSoleVoterAcceptsNoEmptiedWitnesses` covers that.
 An original that returns only after they were emptied misses that put with and without the change.
+
+## An original that returns among emptied witnesses
+
+The copy's writes are then only on its own disk, and its fence was only on the witnesses. So the original has the same state and gets the same messages as if no copy had run, and the witnesses were emptied during its partition.
+No rule can serve in the second case and refuse in the first.
+
+It could refuse in both, as after a restart, once a quorum's answer to its count lacks its start number. That is not built. Where one witness is a quorum, as with 1+1 on two machines, it would turn a tolerated loss of a disk into an outage
+until an operator sets `accept_emptied_witnesses`. It would also have to precede the renewal of the lease, or the original answers reads first.

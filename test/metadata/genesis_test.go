@@ -184,8 +184,15 @@ func (f *fixture) emptyStorageServers(startIndex, endIndex int) {
 	time.Sleep(10 * time.Second)
 }
 
+// disconnectOriginalClients keeps the fixture's own routers from revealing the original cluster.
+func (f *fixture) disconnectOriginalClients() {
+	f.separateHosts([]string{"client", "admin"}, listHostNames(f.listMetadataNodes()...))
+}
+
 func TestClientWaitsUntilAStripeFits(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.disconnectOriginalClients()
+		powerOffNodes(f.ListNodes(config.RoleStorage))
 		f.formEmptyCluster()
 		result := make(chan error, 1)
 		go func() {
@@ -195,6 +202,25 @@ func TestClientWaitsUntilAStripeFits(t *testing.T) {
 		require.Empty(t, result)
 		f.emptyStorageServers(5, 6)
 		require.NoError(t, <-result)
+	})
+}
+
+func TestEmptyClusterDeniesNoBucketWhileAnOriginalNodeRuns(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 14 }, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		f.disconnectOriginalClients()
+		f.formEmptyCluster()
+		f.emptyStorageServers(0, 13)
+		store := f.NewClient("new-client")
+		for range 3 {
+			_, statErr := store.Stat(t.Context(), bucketName, "key-0")
+			_, listErr := store.ListBuckets(t.Context())
+			createErr := store.CreateBucket(t.Context(), bucketName, client.BucketOptions{})
+			for _, err := range []error{statErr, listErr, createErr} {
+				require.ErrorIs(t, err, client.ErrUnavailable)
+				require.ErrorContains(t, err, "the nodes of an earlier one still call it")
+			}
+		}
 	})
 }
 

@@ -136,6 +136,8 @@ func TestKnownIssuePausedClocksKeepGenerationLease(t *testing.T) {
 func TestKnownIssueEmptyClusterWithAStripeOfServersDeniesBucket(t *testing.T) {
 	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 14 }, func(t *testing.T, f *fixture) {
 		f.putObjects()
+		f.disconnectOriginalClients()
+		powerOffNodes(f.ListNodes(config.RoleStorage))
 		f.formEmptyCluster()
 		f.emptyStorageServers(0, 6)
 		_, err := f.NewClient("new-client").Stat(t.Context(), bucketName, "key-0")

@@ -246,6 +246,7 @@ func (c *Client) changeBuckets(
 }
 
 // GetRecentView refreshes the map, or returns the cached one while the control group is unavailable.
+// A cached map without any bucket does not count, since metadata servers without their data may have formed it.
 func (c *Client) GetRecentView(ctx context.Context) (view *clustermap.View, isCurrent bool, err error) {
 	refreshContext, cancel := context.WithTimeout(ctx, bucketRefreshTimeout)
 	defer cancel()
@@ -254,6 +255,10 @@ func (c *Client) GetRecentView(ctx context.Context) (view *clustermap.View, isCu
 		return view, true, err
 	}
 	view, err = c.WaitForView(ctx)
+	if (err == nil) && (len(view.Buckets()) == 0) {
+		view, err = c.RefreshView(ctx)
+		return view, true, err
+	}
 	return view, false, err
 }
 

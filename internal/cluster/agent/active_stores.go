@@ -2,17 +2,14 @@ package agent
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// storeActivityTimeout exceeds the generation lease by the interval at which a store records its count. So a store
-// that no witness lists has no lease.
-const storeActivityTimeout = clustermap.GenerationLease + 3*time.Second
+// storeActivityTimeout exceeds the time for which a run of recover may need to look back.
+const storeActivityTimeout = time.Hour
 
 // activeStores holds the metadata stores that a witness has recently heard of. It is safe for concurrent use.
 type activeStores struct {
@@ -21,7 +18,7 @@ type activeStores struct {
 	requestTimes map[uint64]time.Time
 }
 
-func (s *activeStores) recordRequest(counts []*protocol.StoreCount) {
+func (s *activeStores) recordRequest(counts ...*protocol.StoreCount) {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -36,11 +33,15 @@ func (s *activeStores) recordRequest(counts []*protocol.StoreCount) {
 	}
 }
 
-func (s *activeStores) listStoreIDs() []uint64 {
+func (s *activeStores) listActivities() (activities []*protocol.StoreActivity) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.removeExpiredLocked()
-	return slices.Sorted(maps.Keys(s.requestTimes))
+	for storeID, requestTime := range s.requestTimes {
+		idleMs := uint64(time.Since(requestTime).Milliseconds())
+		activities = append(activities, &protocol.StoreActivity{StoreId: storeID, IdleMs: idleMs})
+	}
+	return activities
 }
 
 func (s *activeStores) removeExpiredLocked() {

@@ -169,6 +169,9 @@ func (a *Agent) handleGetWitness(
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"the data_directory of node %q is read-only, so its sync counts may be stale", a.options.NodeName)
 	}
+	if request.LeaseStoreId != 0 {
+		a.activeStores.recordRequest(&protocol.StoreCount{StoreId: request.LeaseStoreId})
+	}
 	response := &protocol.GetWitnessResponse{NodeName: a.options.NodeName}
 	response.Count = a.heardCounts.getCount(request.StoreId)
 	if (request.StoreId != 0) && a.options.IsStorageServer {

@@ -65,7 +65,7 @@ func (a *Agent) getWitnessGroupChanges(callerEpoch uint64) *protocol.ClusterMap 
 func (a *Agent) mergeCounts(
 	ctx context.Context, request *protocol.WitnessRequest, response *protocol.WitnessResponse,
 ) (err error) {
-	a.activeStores.recordRequest(request.Counts)
+	a.activeStores.recordRequest(request.Counts...)
 	// Only the rounds of a fence have no count. The flag precedes the counts, since a transfer may be completing both.
 	if (len(request.Counts) == 1) && (request.Counts[0].Count == 0) {
 		err = a.useTermStarts(ctx, request.GenesisId, func(saved *savedTermStarts) error {

@@ -15,7 +15,7 @@ func (a *Agent) handleGetCachedMap(
 	_ context.Context, _ *rpc.Call, request *protocol.SurveyRequest,
 ) (rpc.Message, error) {
 	response := &protocol.GetCachedMapResponse{NodeName: a.options.NodeName, Revision: protocol.LatestRevision}
-	response.ActiveStoreIds = a.activeStores.listStoreIDs()
+	response.StoreActivities = a.activeStores.listActivities()
 	view := a.options.Router.View()
 	if view == nil {
 		return response, nil

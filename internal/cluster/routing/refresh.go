@@ -19,7 +19,8 @@ const (
 )
 
 var errGenerationUnconfirmed = protocol.Errorf(protocol.Code_UNAVAILABLE,
-	"the control leader reaches too few servers to know that no recovery has replaced it")
+	"the control leader reaches too few servers to know that no recovery has replaced it; "+
+		"or its cluster has no bucket, and the nodes of an earlier one still call it, so 'cpstore recover' is needed")
 
 // refreshRound is one GET_MAP call, shared by everyone who asked before it was sent.
 type refreshRound struct {

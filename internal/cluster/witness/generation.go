@@ -10,12 +10,17 @@ import (
 // FetchMaps installs the later maps of a quorum. The router then has every recovered map that a ballot had decided
 // when the call began. The router must have a map.
 func (c *Client) FetchMaps(ctx context.Context) error {
-	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS})
+	return c.FetchMapsForLease(ctx, 0)
+}
+
+// FetchMapsForLease is FetchMaps for the generation lease of a store, which a later recovery learns of.
+func (c *Client) FetchMapsForLease(ctx context.Context, leaseStoreID uint64) error {
+	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS}, leaseStoreID)
 }
 
 // FetchMapsForElection is FetchMaps for a new leader, whose own links to the witnesses may have failed.
 func (c *Client) FetchMapsForElection(ctx context.Context) error {
-	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS, usesTunnels: true})
+	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS, usesTunnels: true}, 0)
 }
 
 // SaveMap succeeds once every later recovery of the control group finds the committed map at epoch.
@@ -24,7 +29,7 @@ func (c *Client) SaveMap(ctx context.Context, epoch uint64) error {
 	defer cancel()
 	_, err := c.router.WaitForView(ctx, epoch)
 	if err == nil {
-		err = c.pollMaps(ctx, poll{method: protocol.Method_SAVE_MAP})
+		err = c.pollMaps(ctx, poll{method: protocol.Method_SAVE_MAP}, 0)
 	}
 	// The map of a later generation has a higher epoch, but may lack the change.
 	if (err == nil) && (c.router.View().Group(protocol.ControlGroupID).GetRecovery().GetEpoch() > epoch) {
@@ -33,9 +38,10 @@ func (c *Client) SaveMap(ctx context.Context, epoch uint64) error {
 	return err
 }
 
-func (c *Client) pollMaps(ctx context.Context, p poll) error {
+func (c *Client) pollMaps(ctx context.Context, p poll, leaseStoreID uint64) error {
 	return c.retryOnGroupChange(func(view *clustermap.View) error {
-		p.view, p.kind, p.message = view, clustermap.BasicQuorum, &protocol.GetWitnessRequest{KnownEpoch: view.Epoch()}
+		p.view, p.kind = view, clustermap.BasicQuorum
+		p.message = &protocol.GetWitnessRequest{KnownEpoch: view.Epoch(), LeaseStoreId: leaseStoreID}
 		_, err := runPoll[protocol.GetWitnessResponse](ctx, c, p)
 		return err
 	})

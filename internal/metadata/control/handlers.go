@@ -196,7 +196,7 @@ func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.
 		return nil, err
 	}
 	// Nodes and administrators need the map also while most servers are lost.
-	reply.IsGenerationUnconfirmed = s.options.CheckGenerationLease() != nil
+	reply.IsGenerationUnconfirmed = s.isGenerationUnconfirmed(view)
 	s.addClusterTime(reply, call, request.KnownEpoch)
 	return reply, nil
 }

@@ -89,12 +89,15 @@ type coordinator struct {
 	// survivorStoreIDs holds, by server name, each store that has reported a replica to this run.
 	// The ID 0 matches any store. It marks a server that has reported only damaged replicas or quarantined stores.
 	survivorStoreIDs map[string]uint64
+	// replacedGroups has an element for each group that this run has tried to assign.
+	replacedGroups map[protocol.GroupID]replacedGroup
 }
 
 func newCoordinator(ctx context.Context, options Options) (*coordinator, error) {
 	c := &coordinator{
 		Options: options, importID: max(rand.Uint64(), 1),
 		isCopyDamaged: map[protocol.GroupID]bool{}, survivorStoreIDs: map[string]uint64{},
+		replacedGroups: map[protocol.GroupID]replacedGroup{},
 	}
 	if c.Backup == nil {
 		return c, nil
@@ -176,6 +179,7 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 		groups = groups[:1]
 	}
 	unassigned := slices.DeleteFunc(slices.Clone(groups), func(group GroupPlan) bool { return group.replicaID != 0 })
+	c.recordReplacedGroups(s, unassigned)
 	if c.fencedAt.IsZero() {
 		c.fencedAt = time.Now()
 	}
@@ -284,7 +288,7 @@ func (c *coordinator) refreshView(ctx context.Context) (err error) {
 
 // activateGroups continues after the failure of one group, whose copy may be the only damaged one.
 func (c *coordinator) activateGroups(ctx context.Context, s *survey, groups []GroupPlan) error {
-	err := c.checkLateTermStarts(ctx, s, groups)
+	err := cmp.Or(c.checkReplacedGroups(s, groups), c.checkLateTermStarts(ctx, s, groups))
 	if err != nil {
 		return err
 	}

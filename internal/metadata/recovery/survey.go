@@ -67,8 +67,10 @@ type survey struct {
 	replicas map[protocol.GroupID][]replica
 	// damagedReplicas holds, by group ID, the replicas that have log entries but no rows.
 	damagedReplicas map[protocol.GroupID][]replica
-	// activeStoreIDs holds the metadata stores that have recently reached a witness.
-	activeStoreIDs []uint64
+	// startTime precedes every answer.
+	startTime time.Time
+	// activityTimes holds, by metadata store ID, a time that is not before its latest request to a witness.
+	activityTimes map[uint64]time.Time
 	// lastFailure is the error of a node that did not answer.
 	lastFailure error
 	// releaseError is nil or wraps errOldRelease.
@@ -116,6 +118,7 @@ func (c *coordinator) sendMapToWaitingServers(ctx context.Context, s *survey) {
 // surveyNodes asks the configured addresses, and then every node that the latest map lists.
 func (c *coordinator) surveyNodes(ctx context.Context) (*survey, error) {
 	s := &survey{view: c.view, startEpoch: c.view.Epoch(), replicas: map[protocol.GroupID][]replica{}}
+	s.startTime, s.activityTimes = time.Now(), map[uint64]time.Time{}
 	isAsked := map[string]bool{}
 	for askedCount := -1; askedCount < len(isAsked); {
 		askedCount = len(isAsked)
@@ -179,6 +182,8 @@ type nodeAnswer struct {
 	cached *protocol.GetCachedMapResponse
 	// replicas is nil for a storage server.
 	replicas *protocol.GetReplicasResponse
+	// cachedAt is the arrival time of cached.
+	cachedAt time.Time
 	clock    clockReading
 	err      error
 }
@@ -204,6 +209,7 @@ func (c *coordinator) queryNode(ctx context.Context, address string) nodeAnswer 
 		return nodeAnswer{err: fmt.Errorf("the node at %s predates v0.4.0: %w", address, errOldRelease)}
 	}
 	answer := nodeAnswer{address: address, cached: cached, clock: clock, replicas: new(protocol.GetReplicasResponse)}
+	answer.cachedAt = time.Now()
 	err = c.callNode(ctx, address, protocol.Method_GET_REPLICAS, request, answer.replicas)
 	if err != nil {
 		answer.replicas = nil
@@ -241,7 +247,7 @@ func (s *survey) addAnswer(answer nodeAnswer, hasBackup bool) error {
 	if !isForeign && (clusterMap.GetEpoch() > s.latestCachedMap.GetEpoch()) {
 		s.latestCachedMap = clusterMap
 	}
-	s.activeStoreIDs = append(s.activeStoreIDs, answer.cached.ActiveStoreIds...)
+	s.addActivities(answer)
 	var waitingView *clustermap.View
 	if !isForeign && (clusterMap != nil) && answer.replicas.GetIsEnrolled() && (answer.replicas.AppliedEpoch == 0) {
 		waitingView = clustermap.New(clusterMap)
@@ -440,30 +446,12 @@ func (s *survey) checkLostGroups() error {
 		if hasLeader {
 			return fmt.Errorf("group %d has a leader, although too few of its replicas answer", group.Id)
 		}
-		activeNames := s.listActiveSilentServers(group)
-		if s.isMajorityOn(group, activeNames) {
+		activeNames := s.findServingSilentServers(group, s.startTime.Add(-storeActivityInterval))
+		if len(activeNames) > 0 {
 			return fmt.Errorf("metadata servers %q do not answer, but still reach the witnesses, and so may "+
 				"acknowledge writes that a recovery would lose; stop them, or run the command on a machine that "+
 				"reaches them", activeNames)
 		}
 	}
 	return nil
-}
-
-// listActiveSilentServers returns the servers of group's replicas that have not answered, but reach a witness.
-func (s *survey) listActiveSilentServers(group *protocol.Group) (names []string) {
-	for _, member := range group.Replicas {
-		name := s.view.Node(member.NodeID()).GetName()
-		if slices.Contains(s.activeStoreIDs, member.StoreId) && !s.hasAnswered(name) {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// isMajorityOn reports whether the named servers can be a majority of group's voters. During a change of members,
-// the map does not show whether those include the new replicas or the leaving ones, so it assumes the smaller count.
-func (s *survey) isMajorityOn(group *protocol.Group, names []string) bool {
-	voterCount := min(len(group.Replicas), int(s.view.Settings().ReplicaCount))
-	return 2*len(names) > voterCount
 }

@@ -13,7 +13,7 @@ func TestRefusalsOfUnknownStateHaveFailingTests(t *testing.T) {
 			metadata, "TestEmptiedWitnessesPassNoOldDisk",
 		},
 		"live-majority": {
-			substitution{"internal/metadata/recovery/survey.go", "2*len(names) > voterCount", "voterCount < 0"},
+			substitution{"internal/metadata/recovery/silent_servers.go", "2*len(names) > voterCount", "voterCount < 0"},
 			metadata, "TestRecoveryRefusesWhileTheSilentMajorityReachesTheWitnesses",
 		},
 		"repeated-bucket-id": {
