@@ -60,7 +60,7 @@ func (a *application) newSettingsCommand() *cobra.Command {
 	}
 	command.Flags().AddFlagSet(flags)
 	command.Flags().BoolVar(&isForced, "force", false,
-		"skip the checks of free space, zones and maintenance, and allow --replica-count 1")
+		"skip the checks of free space, survival and maintenance, and allow --replica-count 1")
 	return command
 }
 

@@ -28,6 +28,7 @@ The other commands project the map before and after, with the planner's own choi
 
 - **One verdict is not enough.** With 8+3 stripes that await re-coding, the answer is already `no`, and any drain would pass. So each coding is compared separately, and space as a number of missing bytes.
 - **Lost servers.** If they count as present, a drain can take the last spare of a zone. If they count as gone, anything passes during a zone's outage. So both projections must hold.
+  A third omits those that are only down or full, since the planner would put the drained replicas and fragments in another zone (`TestDrainReliesOnNoServerThatIsDown`).
 - **Earlier codings.** The map has only their bounds: 6+3 and 4+2 give "at least 2 parity, at most 6 data, at most 9". The worst case, 6+2, never fitted, and would have hidden 6+3.
   An exact list needed a new field in the log and in the census. The check instead tries every coding within the bounds, which can refuse a harmless drain.
 - **A bucket's coding** enters those bounds when the bucket gives it up. That starts the usual grace period and census.

@@ -20,9 +20,10 @@ func (d *draft) checkDrain(node *protocol.Node, disks []*protocol.Disk, observed
 		func(other *protocol.Node) bool { return (other == node) && (node.State == stateLost) },
 		func(disk *protocol.Disk) bool { return (disk.State == stateLost) && slices.Contains(disks, disk) },
 	)
-	before.unwritableDisks = slices.DeleteFunc(slices.Clone(disks), func(disk *protocol.Disk) bool {
-		return !disk.IsOffline && !getRecord(d.Nodes, disk.NodeId).IsDown
-	})
+	before.isUnwritable = map[protocol.DiskID]bool{}
+	for _, disk := range disks {
+		before.isUnwritable[disk.Id] = d.isDiskDown(disk)
+	}
 	after := before.omit(
 		func(other *protocol.Node) bool { return other == node },
 		func(disk *protocol.Disk) bool { return slices.Contains(disks, disk) },

@@ -16,8 +16,8 @@ type layout struct {
 	// nodes holds the servers, and disks the disks, that are in service.
 	nodes []*protocol.Node
 	disks []*protocol.Disk
-	// unwritableDisks take no new fragments, although they are in service.
-	unwritableDisks []*protocol.Disk
+	// isUnwritable holds the disks that take no new fragments, although they are in service.
+	isUnwritable map[protocol.DiskID]bool
 	// storedCodings is equal before and after a command, which changes no stripe by itself.
 	storedCodings, configuredCodings []survival.Coding
 	requiredBytes                    uint64
@@ -52,9 +52,31 @@ func (l layout) omitLost() layout {
 	)
 }
 
+// omitUnusable returns the layout on which the moves start: no replica or witness goes to a server that is down or
+// cannot write, and no fragment to a disk that is unreachable or full.
+func (d *draft) omitUnusable(l layout, observed *observation) layout {
+	l = l.omitLost().omit(
+		func(node *protocol.Node) bool {
+			heartbeat := observed.nodes[node.Id].heartbeat
+			return node.IsDown || (heartbeat.GetWitnessFailure() != "") || heartbeat.GetMetadataSpace().IsFull()
+		},
+		d.isDiskDown,
+	)
+	l.isUnwritable = map[protocol.DiskID]bool{}
+	for _, disk := range l.disks {
+		_, freeBytes := observed.getDiskSpace(disk)
+		l.isUnwritable[disk.Id] = freeBytes <= protocol.MaxFragmentBytes
+	}
+	return l
+}
+
+func (d *draft) isDiskDown(disk *protocol.Disk) bool {
+	return disk.IsOffline || getRecord(d.Nodes, disk.NodeId).IsDown
+}
+
 // project returns the model of the cluster once it has reached a layout.
 func (d *draft) project(l layout, observed *observation) *survival.Cluster {
-	isUnwritable := func(disk *protocol.Disk) bool { return slices.Contains(l.unwritableDisks, disk) }
+	isUnwritable := func(disk *protocol.Disk) bool { return l.isUnwritable[disk.Id] }
 	return survival.Project(survival.Configuration{
 		Settings: l.settings, Servers: l.nodes, Groups: [][]*protocol.Node{d.projectGroup(l)},
 		DiskOwners:    d.listOwners(l.disks),
@@ -77,11 +99,22 @@ func (d *draft) projectGroup(l layout) (nodes []*protocol.Node) {
 	return nodes
 }
 
-// findRegression returns what the cluster no longer survives after a command, or "". Lost servers may or may not
-// return, so it compares both outcomes.
+// findRegression returns what the cluster no longer survives after a command, or "". Servers that have failed may or
+// may not return, so it compares the outcomes in which all do, all but the lost ones do, and none does.
 func (d *draft) findRegression(before, after layout, observed *observation) string {
-	return cmp.Or(
-		survival.FindRegression(d.project(before, observed), d.project(after, observed)),
-		survival.FindRegression(d.project(before.omitLost(), observed), d.project(after.omitLost(), observed)),
+	compare := func(before, after layout) string {
+		return survival.FindRegression(d.project(before, observed), d.project(after, observed))
+	}
+	regression := compare(before, after)
+	if regression != "" {
+		return regression
+	}
+	regression = cmp.Or(
+		compare(before.omitLost(), after.omitLost()),
+		compare(d.omitUnusable(before, observed), d.omitUnusable(after, observed)),
 	)
+	if regression != "" {
+		return "without the servers and disks that are down or full, " + regression
+	}
+	return ""
 }

@@ -389,3 +389,14 @@ func TestCommandsThatEndTheSurvivalOfAZoneAreRefused(t *testing.T) {
 	m.changeDraft(func(d *draft) { d.findNode("storage-1").IsDown = true })
 	require.NoError(t, drainFirstServer(m), "a server that is down takes no puts anyway")
 }
+
+func TestDrainReliesOnNoServerThatIsDown(t *testing.T) {
+	for drainedName, downName := range map[string]string{"metadata-01": "metadata-04", "storage-1": "storage-2"} {
+		m := newLayoutFixture(t, 2, 1, "aaabbbccc", "abcab")
+		m.changeDraft(func(d *draft) { d.findNode(downName).IsDown = true })
+		require.ErrorContains(t, m.drainNode(drainedName), "without the servers and disks that are down or full")
+	}
+	m := newLayoutFixture(t, 2, 1, "aaabbbccc", "abcab")
+	require.NoError(t, m.drainNode("metadata-01"))
+	require.NoError(t, m.drainNode("storage-1"))
+}
