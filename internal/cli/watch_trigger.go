@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +24,8 @@ const (
 	// manifestLookupTimeout bounds the time for which an outage of the cluster delays the check of a run's files.
 	manifestLookupTimeout = 5 * time.Second
 )
+
+var errReaderEnded = errors.New("the reader of the output has ended")
 
 // triggerFlags are the flags of a watch that delivers runs instead of printing them.
 type triggerFlags struct {
@@ -149,9 +153,30 @@ func (a *application) runWatchWithFlags(
 	if t.receiver == nil {
 		return a.runWatch(ctx, store, bucket, options)
 	}
-	watcher, err := a.startWatcher(ctx, store, bucket, options)
+	err := a.runTrigger(ctx, store, bucket, options, t)
+	if errors.Is(err, errReaderEnded) {
+		return nil
+	}
+	return err
+}
+
+// runTrigger fails with errReaderEnded once nothing reads its JSON lines. It first finishes a delivery in progress.
+func (a *application) runTrigger(
+	ctx context.Context, store *client.Client, bucket string, options client.WatchOptions, t triggerFlags,
+) error {
+	pipeCtx := ctx
+	if a.isJSON {
+		// Unlike signal.Ignore, this leaves the default action to the command.
+		pipeSignals := make(chan os.Signal, 1)
+		signal.Notify(pipeSignals, syscall.SIGPIPE)
+		defer signal.Stop(pipeSignals)
+		var cancel context.CancelFunc
+		pipeCtx, cancel = a.cancelAtBrokenPipe(ctx)
+		defer cancel()
+	}
+	watcher, err := a.startWatcher(pipeCtx, store, bucket, options)
 	if err != nil {
-		return err
+		return cmp.Or(a.checkReaderOfEvents(), err)
 	}
 	defer watcher.Close()
 	dispatcher := &trigger.Dispatcher{
@@ -167,16 +192,23 @@ func (a *application) runWatchWithFlags(
 	}
 	dispatcher.Logger.Info("watching for runs", "bucket", bucket, "prefix", options.Prefix)
 	for err == nil {
-		err = cmp.Or(a.deliverNextRuns(ctx, watcher, dispatcher), ctx.Err())
+		err = cmp.Or(a.deliverNextRuns(ctx, pipeCtx, watcher, dispatcher), ctx.Err(), a.checkReaderOfEvents())
 	}
 	return err
 }
 
-// deliverNextRuns saves the cursor after each run, or after idleSaveInterval without one.
+func (a *application) checkReaderOfEvents() error {
+	if a.isJSON && isBrokenPipe(a.stdout) {
+		return errReaderEnded
+	}
+	return nil
+}
+
+// deliverNextRuns saves the cursor after each run, or after idleSaveInterval without one. pipeCtx ends only that wait.
 func (a *application) deliverNextRuns(
-	ctx context.Context, watcher *client.Watcher, dispatcher *trigger.Dispatcher,
+	ctx, pipeCtx context.Context, watcher *client.Watcher, dispatcher *trigger.Dispatcher,
 ) error {
-	readCtx, cancel := context.WithTimeout(ctx, idleSaveInterval)
+	readCtx, cancel := context.WithTimeout(pipeCtx, idleSaveInterval)
 	defer cancel()
 	manifests, err := watcher.ReadObjects(readCtx)
 	if (err != nil) && (readCtx.Err() != nil) {
@@ -185,12 +217,17 @@ func (a *application) deliverNextRuns(
 	for index, manifest := range manifests {
 		event := trigger.NewEvent(manifest)
 		isDelivered, err := dispatcher.DeliverEvent(ctx, event)
-		if (err == nil) && isDelivered && a.isJSON {
+		if err != nil {
+			return err
+		}
+		if isDelivered && a.isJSON {
 			err = a.printResult(event, "")
 		}
-		if err == nil {
-			err = watcher.SavePartialCursor(index + 1)
+		if errors.Is(err, syscall.EPIPE) {
+			err = errReaderEnded
 		}
+		// The cursor records the delivery, whether or not its line is printed.
+		err = cmp.Or(watcher.SavePartialCursor(index+1), err, a.checkReaderOfEvents())
 		if err != nil {
 			return err
 		}

@@ -69,3 +69,12 @@ func TestDefaultSettingsAreValidAndSurviveConversion(t *testing.T) {
 		require.Equal(t, settings, NewSettingsFromProto(settings.ToProto()))
 	}
 }
+
+func TestSizeWithCommaIsRefused(t *testing.T) {
+	var size ByteCount
+	for _, text := range []string{"1,5MiB", "1,500 MiB"} {
+		require.ErrorContains(t, size.Set(text), "expected no comma")
+	}
+	require.NoError(t, size.Set("1.5MiB"))
+	require.EqualValues(t, 3<<19, size)
+}

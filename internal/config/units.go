@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -32,6 +33,10 @@ func (b *ByteCount) UnmarshalText(text []byte) error { return b.Set(string(text)
 
 // Set parses text.
 func (b *ByteCount) Set(text string) error {
+	// ParseBytes drops every comma, also a decimal one.
+	if strings.Contains(text, ",") {
+		return fmt.Errorf("invalid size %q, expected no comma, as in \"1.5 MiB\" or \"1500 KiB\"", text)
+	}
 	count, err := humanize.ParseBytes(text)
 	if err != nil {
 		return fmt.Errorf("invalid size %q, expected a value such as 4096 or \"32 KiB\"", text)

@@ -174,6 +174,10 @@ func (c *call) admitRequest() error {
 	if c.usesQueryProtocol() {
 		return errQueryProtocol
 	}
+	// mc signs the repeated parameter of this extension in another order than Signature Version 4 specifies.
+	if len(c.query["events"]) > 1 {
+		return apierror.NotImplemented.Errorf("listening for notifications is not supported")
+	}
 	err = c.authenticate()
 	if err != nil {
 		return err

@@ -13,6 +13,14 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
+// mc signs the values in the order in which it sends them.
+func TestListeningForNotificationsIsNotImplemented(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.withCredentials(f.credentials.AccessKeyID, "other signature").send("GET /runs?events=b&events=a", nil).
+			requireError(http.StatusNotImplemented, "NotImplemented")
+	})
+}
+
 func TestUnsupportedFeaturesAreNotImplemented(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		version := f.put(

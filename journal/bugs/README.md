@@ -202,6 +202,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Watch
 
+- [A trigger outlived the reader of its output](trigger-ignores-end-of-reader.md)
+- [The log of a trigger quoted a malformed response](trigger-logs-webhook-response.md)
 - [One key with a NUL blocked a trigger](nul-key-blocks-trigger.md)
 - [Watch, the mount, the mirror and undelete disagreed on what a run is](run-has-seven-definitions.md)
 - [A trigger started a pipeline for a run without its files](trigger-delivers-incomplete-run.md)
@@ -491,6 +493,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Particular S3 tools
 
+- [`mc watch` got a signature error instead of 501](mc-watch-gets-signature-error.md)
 - [`aws s3 cp` succeeded without downloading](aws-crt-download-skipped.md)
 - [`aws s3 cp --no-overwrite` exited with 0 and stored nothing](aws-no-overwrite-silent-refusal.md)
 - [`mc ls` lets `mc mv` delete a source that it has truncated (open)](mc-listing-lets-move-delete-source.md)
@@ -555,6 +558,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## The native client: local files, pipes and signals
 
+- [A size with a decimal comma was read as ten times its value](decimal-comma-multiplies-size.md)
+- [A file could not be replaced where chmod is refused](trigger-stops-without-chmod.md)
 - [SIGTERM to a detached mount unmounted its successor](sigterm-unmounts-successor.md)
 - [A call in a mount failed with another job's timeout](late-call-inherits-timeout.md)
 - [A background put committed after Ctrl-C](background-put-ignores-interrupt.md)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,6 +33,28 @@ func TestWatchEndsWithTheReaderOfItsOutput(t *testing.T) {
 	require.Contains(t, line, "runs/key")
 	require.NoError(t, stdout.Close())
 	require.NoError(t, command.Wait())
+}
+
+func TestTriggerEndsWithTheReaderOfItsOutputAndSavesItsCursor(t *testing.T) {
+	cluster := startCluster(t, nil)
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "reads"), []byte("content"), 0o600))
+	cursorPath := filepath.Join(t.TempDir(), "cursor")
+	for _, name := range []string{"runs/41", "runs/42"} {
+		cluster.RunSuccessfully("publish", directory, name)
+		command := cluster.NewCommand(
+			"watch", "runs", "--runs", "--json", "--cursor-file", cursorPath, "--exec", "--", "true")
+		stdout, err := command.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
+		killTimer := time.AfterFunc(2*time.Minute, func() { _ = command.Process.Kill() })
+		line, err := bufio.NewReader(stdout).ReadString('\n')
+		require.NoError(t, err)
+		require.Contains(t, line, strings.TrimPrefix(name, "runs/")+"/manifest.json")
+		require.NoError(t, stdout.Close())
+		require.NoError(t, command.Wait())
+		killTimer.Stop()
+	}
 }
 
 func TestWatchStopsAtASignalWhileItsPipeIsFull(t *testing.T) {

@@ -51,7 +51,11 @@ func openDescriptor(path string) (*os.File, error) {
 
 // copyAccessRights gives file the owner, group, ACL, extended attributes and permissions of the file at path.
 func copyAccessRights(file *os.File, path string, existing fs.FileInfo) error {
-	err := copyOwnership(file, existing)
+	initial, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	err = copyOwnership(file, initial, existing)
 	if err != nil {
 		return fmt.Errorf("keep the group of %s: %w", path, err)
 	}
@@ -64,16 +68,16 @@ func copyAccessRights(file *os.File, path string, existing fs.FileInfo) error {
 	if err != nil || created.Mode().Perm() == existing.Mode().Perm() {
 		return err
 	}
-	return file.Chmod(existing.Mode().Perm())
+	err = file.Chmod(existing.Mode().Perm())
+	if (err != nil) && (initial.Sys().(*syscall.Stat_t).Gid == existing.Sys().(*syscall.Stat_t).Gid) {
+		return fmt.Errorf("%w: %w", errOnlyModeDiffers, err)
+	}
+	return err
 }
 
 // copyOwnership keeps the owner if the process is privileged. It fails if the process
 // cannot set the group and the group's permissions differ from those of other users.
-func copyOwnership(file *os.File, existing fs.FileInfo) error {
-	created, err := file.Stat()
-	if err != nil {
-		return err
-	}
+func copyOwnership(file *os.File, created, existing fs.FileInfo) error {
 	expected := existing.Sys().(*syscall.Stat_t)
 	actual := created.Sys().(*syscall.Stat_t)
 	if actual.Gid != expected.Gid {

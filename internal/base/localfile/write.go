@@ -12,6 +12,9 @@ import (
 
 const temporaryFilePrefix = ".cpstore-get-"
 
+// errOnlyModeDiffers means that chmod has failed, and that a file that is created with the mode admits no other user.
+var errOnlyModeDiffers = errors.New("cannot keep the file's mode")
+
 // WriteFile calls write with the file that receives the content for path.
 //
 // A regular or absent file is replaced atomically and durably, and keeps its access rights; isTemporary is then
@@ -66,14 +69,19 @@ func replaceKeepingRights(path string, existing fs.FileInfo, write func(*os.File
 	if existing == nil {
 		return replaceFile(path, 0o666, write)
 	}
-	// Whoever opened the file before copyAccessRights could read all that is written later.
-	return replaceFile(path, 0o600, func(file *os.File) error {
+	writeWithRights := func(file *os.File) error {
 		err := copyAccessRights(file, path, existing)
 		if err != nil {
 			return err
 		}
 		return write(file)
-	})
+	}
+	// Whoever opened the file before copyAccessRights could read all that is written later.
+	err := replaceFile(path, 0o600, writeWithRights)
+	if errors.Is(err, errOnlyModeDiffers) {
+		return replaceFile(path, existing.Mode().Perm(), writeWithRights)
+	}
+	return err
 }
 
 // replaceFile writes a temporary sibling of path and renames it. Where the file system allows it,

@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -99,6 +101,9 @@ func (w *Webhook) SendEvent(ctx context.Context, event Event) error {
 		return err
 	}
 	body, _ := json.Marshal(event) // Strings and integers always encode.
+	var hasResponseByte atomic.Bool
+	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { hasResponseByte.Store(true) }}
+	ctx = httptrace.WithClientTrace(ctx, trace)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url.String(), bytes.NewReader(body))
 	if err != nil {
 		return w.wrapError(errors.Unwrap(err)) // The outer error quotes the URL.
@@ -115,6 +120,10 @@ func (w *Webhook) SendEvent(ctx context.Context, event Event) error {
 	// Unlike an http.Client, a transport quotes no URL in its errors, and follows no redirect. That could turn the
 	// POST into a GET, whose success, as of a login page, would acknowledge the event.
 	response, err := w.transport.RoundTrip(request)
+	if (err != nil) && hasResponseByte.Load() {
+		// The transport's error quotes the malformed line.
+		err = cmp.Or(ctx.Err(), errors.New("the response is incomplete, or violates HTTP"))
+	}
 	if err != nil {
 		return w.wrapError(err)
 	}

@@ -136,3 +136,17 @@ func TestWebhookOpensAConnectionForEachTry(t *testing.T) {
 	firstAddress := <-addresses
 	require.NotEqual(t, firstAddress, <-addresses)
 }
+
+func TestWebhookErrorQuotesNoMalformedResponse(t *testing.T) {
+	for _, response := range []string{secret, "HTTP/1.1 500 Error\r\nSet-Cookie " + secret} {
+		webhook, _ := startWebhook(t, "", func(writer http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			connection, _, err := http.NewResponseController(writer).Hijack()
+			if err == nil {
+				_, _ = io.WriteString(connection, response+"\r\n\r\n")
+				_ = connection.Close()
+			}
+		})
+		requireErrorWithoutSecret(t, webhook.SendEvent(t.Context(), Event{}), "violates HTTP")
+	}
+}

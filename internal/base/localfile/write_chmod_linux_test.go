@@ -1,0 +1,63 @@
+package localfile
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+// chmodRefusingNode applies the mode of a new file, and refuses to change it.
+type chmodRefusingNode struct{ *fs.LoopbackNode }
+
+func (n *chmodRefusingNode) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
+	return &chmodRefusingNode{child.(*fs.LoopbackNode)}
+}
+
+func (n *chmodRefusingNode) Setattr(
+	ctx context.Context, handle fs.FileHandle, input *fuse.SetAttrIn, output *fuse.AttrOut,
+) syscall.Errno {
+	if _, changesMode := input.GetMode(); changesMode {
+		return syscall.EPERM
+	}
+	return n.LoopbackNode.Setattr(ctx, handle, input, output)
+}
+
+// Tmpfile fails, since a LoopbackNode cannot link such a file.
+func (*chmodRefusingNode) Tmpfile(
+	context.Context, uint32, uint32, *fuse.EntryOut,
+) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+	return nil, nil, 0, syscall.EOPNOTSUPP
+}
+
+func TestWriteFileKeepsModeOnFileSystemWithoutChmod(t *testing.T) {
+	root, err := fs.NewLoopbackRoot(t.TempDir())
+	require.NoError(t, err)
+	mountPoint := t.TempDir()
+	options := &fs.Options{MountOptions: fuse.MountOptions{DirectMount: true}}
+	server, err := fs.Mount(mountPoint, &chmodRefusingNode{root.(*fs.LoopbackNode)}, options)
+	if err != nil {
+		t.Skip("cannot mount a FUSE file system:", err)
+	}
+	defer func() { require.NoError(t, testutil.UnmountFUSE(mountPoint, server.Unmount)) }()
+	path := filepath.Join(mountPoint, "cursor")
+	require.NoError(t, os.WriteFile(path, []byte("first"), 0o640))
+	before, err := os.Stat(path)
+	require.NoError(t, err)
+
+	require.NoError(t, WriteFile(t.Context(), path, func(file *os.File, _ bool) error {
+		_, err := file.WriteString("second")
+		return err
+	}))
+	after, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, before.Mode(), after.Mode())
+	require.EqualValues(t, len("second"), after.Size())
+}
