@@ -99,7 +99,7 @@ func TestEachRuleOfTheMirrorHasAFailingTest(t *testing.T) {
 			"TestWriteWithSystemMetadataOfCopyHasNoStamp"),
 		"nested-manifests-share-turn": newRule("mirror/run.go", "= 1, it.nestedRunTurn", "= 0, it.nestedRunTurn",
 			"TestNestedRunsBeyondMemoryBudgetAreCopiedSequentially"),
-		"reply-names-key-encoding": newRule("mirror/target_s3.go", "encoding != types.EncodingTypeUrl", "false",
+		"reply-names-key-encoding": newRule("mirror/target_s3_list.go", "encoding != types.EncodingTypeUrl", "false",
 			"TestListedKeysAreDecodedOnlyWithEncodingTypeInReply"),
 		"tags-need-read-permission": newRule("mirror/target_s3.go", "if len(object.Tags) == 0 {", "if false {",
 			"TestTagsAreNotWrittenWithoutPermissionToReadThem"),
