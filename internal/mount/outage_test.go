@@ -115,12 +115,12 @@ func TestWaitingThreadsShareTheLastReadOfAPage(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		in := f.openData()
 		f.startOutage()
-		for range 2 {
-			for range maxReadAttempts {
-				require.Greater(t, f.measureRead(in, fuse.EIO), time.Second)
-			}
-			require.Zero(t, f.measureRead(in, fuse.EIO))
-			time.Sleep(2 * readRetryWindow)
+		for range maxReadAttempts {
+			require.Greater(t, f.measureRead(in, fuse.EIO), time.Second)
 		}
+		require.Zero(t, f.measureRead(in, fuse.EIO))
+		f.cluster.Network.Heal()
+		time.Sleep(2 * readRetryWindow)
+		f.measureRead(in, fuse.OK)
 	})
 }
