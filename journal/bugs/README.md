@@ -622,6 +622,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Mixed releases
 
+- [Re-coding commands exited with 0 beside metadata servers of v0.4.0](old-servers-ignore-recoding-flags.md)
 - [The retry of a committed completion got 404 from a gateway of v0.3.0](completion-retry-across-releases.md)
 - [Gateways of v0.3.0 and v0.4.0 take mc for two readers](mc-reader-differs-across-releases.md)
 - [Admin commands were silently weaker under leaders of v0.2.0](mixed-release-admin-commands.md)

@@ -14,8 +14,10 @@ Found by testers (models). With disks 70% full, the rebuild of one of three zone
 
 A shard knows only its own remainder, and multiplies it by the shard count. A shard that lags the others therefore overestimates it. A first test expected a repair of 4% of the data to end with 3% free, and failed in 2 of 6 runs for that reason. So a repair is only certain to end if it leaves 5.6% free, or 2.25 times its size.
 
+`settings --recode` had also omitted retained versions from its estimate, and `bucket update` had none. Both now use one estimate from the buckets' sizes, which they fetch from the shards, and so fail while one has no leader. It omits open uploads, which only the reserve covers.
+
 **Safety.** A refused write is a full disk, which every caller already handles. No stripe loses a fragment. Adoptions have no reserve, so a recovery is not affected.
 
 **Cost.** A large repair that would fit into the last 5% now pauses, so its stripes stay degraded until the operator adds or frees space. Each background write costs a `statfs` and a goroutine. Puts pay nothing. A storage server of v0.5.0 ignores the reserve.
 
-**Tests.** `TestRebuildOfZoneLeavesSpaceForPuts`, `TestRecodingThatDoesNotFitLeavesSpaceForPuts`, `TestRecodingThatFreesSpaceLeavesSpaceForPutsMeanwhile`. `TestSmallRepairEndsOnNearlyFullCluster` excludes a fixed reserve.
+**Tests.** `TestRecodingOfRetainedVersionsThatCannotFitIsRefused`, `TestRebuildOfZoneLeavesSpaceForPuts`, `TestRecodingThatDoesNotFitLeavesSpaceForPuts`, `TestRecodingThatFreesSpaceLeavesSpaceForPutsMeanwhile`. `TestSmallRepairEndsOnNearlyFullCluster` excludes a fixed reserve.

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -113,5 +115,30 @@ func TestRecodingThatFreesSpaceLeavesSpaceForPutsMeanwhile(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		f.requireContents()
+	})
+}
+
+func TestRecodingOfRetainedVersionsThatCannotFitIsRefused(t *testing.T) {
+	runSimulation(t, configureRecoding, func(t *testing.T, f *fixture) {
+		update := client.BucketUpdate{Retention: new(time.Hour)}
+		require.NoError(t, f.store.UpdateBucket(t.Context(), bucketName, update))
+		f.fillStorageDisks(0.6)
+		for index := range fillObjectCount {
+			f.deleteKey(fmt.Sprint("old-", index))
+		}
+		recode := func(bucket string, dataCount uint32) error {
+			coding := &client.Coding{DataFragments: dataCount, ParityFragments: 2}
+			return f.store.UpdateBucket(t.Context(), bucket, client.BucketUpdate{Coding: coding})
+		}
+		require.ErrorContains(t, recode(bucketName, 1), "the re-coded data would need about 225 MiB")
+		_, err := admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) {
+			settings.DataFragmentCount = 1
+			settings.RecodesAllBuckets = true
+		})
+		require.ErrorContains(t, err, "the re-coded data would need about 225 MiB")
+
+		require.NoError(t, f.store.CreateBucket(t.Context(), "empty", client.BucketOptions{}))
+		require.NoError(t, recode("empty", 1))
+		require.NoError(t, recode(bucketName, 6))
 	})
 }

@@ -162,3 +162,14 @@ func TestRecoveryFromBeforeRecodingReadsEveryObject(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+// A leader of v0.4.0 would accept both requests, so the client must refuse them by itself.
+func TestClientRefusesRecodingBeforeRevision4(t *testing.T) {
+	runSimulation(t, simcluster.UseMinRevision, func(t *testing.T, f *fixture) {
+		const expected = "re-coding needs v0.5.0 on every node"
+		err := f.store.UpdateBucket(t.Context(), bucketName, client.BucketUpdate{Coding: &wideCoding})
+		require.ErrorContains(t, err, expected)
+		_, err = admin.UpdateSettings(t.Context(), f.router, func(s *protocol.Settings) { s.RecodesAllBuckets = true })
+		require.ErrorContains(t, err, expected)
+	})
+}

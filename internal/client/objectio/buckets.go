@@ -175,7 +175,7 @@ func (c *Client) tryBucketUpdate(
 			request.Cors = encodeCORSRules(*update.CORSRules)
 		}
 		err = cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
-			update.encodeRecoding(request), checkReadAuditRevision(view, request.GetAuditsReads()))
+			update.encodeRecoding(view, request), checkReadAuditRevision(view, request.GetAuditsReads()))
 		if (err == nil) && request.KeepsEarlierLifetimes {
 			err = c.checkRetainedVersionsAreKept(ctx, view, bucket, request)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -17,13 +18,17 @@ type Recoding struct {
 	After time.Duration
 }
 
-func (u BucketUpdate) encodeRecoding(request *protocol.UpdateBucketRequest) error {
+func (u BucketUpdate) encodeRecoding(view *clustermap.View, request *protocol.UpdateBucketRequest) error {
 	hasChange := (u.Coding != nil) || (u.RecodeAfter != nil)
 	if hasChange && u.StopsRecoding {
 		return fmt.Errorf("%w: the update stops the re-coding, and also sets its coding or age", ErrInvalidArgument)
 	}
 	if !hasChange && !u.StopsRecoding {
 		return nil
+	}
+	// A leader of v0.4.0 would ignore the field.
+	if hasChange && (view.Settings().GetEffectiveRevision() < protocol.Revision4) {
+		return fmt.Errorf("%w: re-coding needs v0.5.0 on every node", ErrInvalidArgument)
 	}
 	request.Recoding = &protocol.RecodeUpdate{StopsRecoding: u.StopsRecoding}
 	if u.Coding != nil {

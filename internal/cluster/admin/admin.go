@@ -154,6 +154,10 @@ func UpdateSettingsWithForce(
 		if err != nil {
 			return nil, err
 		}
+		startsRecoding := settings.RecodesAllBuckets && !current.RecodesAllBuckets
+		if startsRecoding && (current.GetEffectiveRevision() < protocol.Revision4) {
+			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "re-coding needs v0.5.0 on every node")
+		}
 		settings.Epoch = current.Epoch
 		request := &protocol.UpdateSettingsRequest{Settings: settings, IsForced: isForced}
 		_, err = changeMap(ctx, router, protocol.Method_UPDATE_SETTINGS, request)

@@ -27,13 +27,25 @@ func (s *Service) registerHandlers() {
 			return d.createBucket(request, s.options.WallClock().UnixMilli())
 		})
 	collectReports := func(d *draft) *observation { return s.observer.collectReports(clustermap.New(d.base)) }
-	handleChange(s, protocol.Method_UPDATE_BUCKET, rpc.AccessKey,
-		func(d *draft, request *protocol.UpdateBucketRequest) error {
-			var observed *observation
-			if request.Recoding != nil {
-				observed = collectReports(d)
+	// prepareReports returns collectReports, with the sizes of the buckets if the change may start a re-coding.
+	prepareReports := func(ctx context.Context, mayRecode bool) func(*draft) *observation {
+		var sizes bucketSizes
+		if mayRecode {
+			sizes = s.fetchBucketSizes(ctx)
+		}
+		return func(d *draft) *observation {
+			observed := collectReports(d)
+			observed.bucketSizes = sizes
+			return observed
+		}
+	}
+	handlePreparedChange(s, protocol.Method_UPDATE_BUCKET, rpc.AccessKey,
+		func(ctx context.Context, request *protocol.UpdateBucketRequest) func(*draft) error {
+			if (request.Recoding == nil) || request.Recoding.StopsRecoding {
+				return func(d *draft) error { return d.updateBucket(request, nil, s.options.WallClock()) }
 			}
-			return d.updateBucket(request, observed, s.options.WallClock())
+			getReports := prepareReports(ctx, true)
+			return func(d *draft) error { return d.updateBucket(request, getReports(d), s.options.WallClock()) }
 		})
 	handleChange(s, protocol.Method_CREATE_KEY, rpc.AccessAdmin,
 		func(d *draft, request *protocol.CreateKeyRequest) error {
@@ -63,9 +75,10 @@ func (s *Service) registerHandlers() {
 	handleChange(s, protocol.Method_CONFIRM_RECOVERY, rpc.AccessAdmin, (*draft).confirmRecovery)
 	rpc.Handle(server, protocol.Method_SET_MAINTENANCE, rpc.AccessAdmin, s.handleSetMaintenance)
 	handleChange(s, protocol.Method_FORGET_MOUNT, rpc.AccessAdmin, (*draft).forgetMount)
-	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin,
-		func(d *draft, request *protocol.UpdateSettingsRequest) error {
-			return d.changeSettings(request, collectReports(d), s.options.WallClock())
+	handlePreparedChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin,
+		func(ctx context.Context, request *protocol.UpdateSettingsRequest) func(*draft) error {
+			getReports := prepareReports(ctx, request.Settings.GetRecodesAllBuckets())
+			return func(d *draft) error { return d.changeSettings(request, getReports(d), s.options.WallClock()) }
 		})
 }
 
@@ -75,6 +88,18 @@ func handleChange[Request any, Pointer interface {
 	rpc.Message
 	proto.Message
 }](s *Service, method protocol.Method, access rpc.Access, apply func(*draft, *Request) error) {
+	handlePreparedChange[Request, Pointer](s, method, access,
+		func(_ context.Context, request *Request) func(*draft) error {
+			return func(d *draft) error { return apply(d, request) }
+		})
+}
+
+// handlePreparedChange is handleChange for the change that prepare returns. Unlike that change, prepare may block.
+func handlePreparedChange[Request any, Pointer interface {
+	*Request
+	rpc.Message
+	proto.Message
+}](s *Service, method protocol.Method, access rpc.Access, prepare func(context.Context, *Request) func(*draft) error) {
 	rpc.Handle[Request, Pointer](s.options.Server, method, access,
 		func(ctx context.Context, call *rpc.Call, request *Request) (_ rpc.Message, err error) {
 			defer func() { s.reportRefusal(call, method, Pointer(request), err) }()
@@ -92,7 +117,7 @@ func handleChange[Request any, Pointer interface {
 			}
 			s.restrictRetentionChange(call, request)
 			epoch, err := s.commit(ctx, &change{
-				apply:    func(d *draft) error { return apply(d, request) },
+				apply:    prepare(ctx, request),
 				audited:  s.newAuditedChange(call, method, Pointer(request)),
 				deadline: getProposalDeadline(request),
 			})

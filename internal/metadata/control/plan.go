@@ -41,6 +41,8 @@ type observation struct {
 	slowNodeIDs      map[protocol.NodeID]bool
 	// groupCount is the size of groupReports when every group has a leader.
 	groupCount int
+	// bucketSizes is set only for a change that may start a re-coding.
+	bucketSizes bucketSizes
 }
 
 type nodeObservation struct {

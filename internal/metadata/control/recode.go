@@ -94,6 +94,12 @@ func (d *draft) checkRecoding(bucket *protocol.Bucket, observed *observation) er
 	before.configuredCodings = slices.DeleteFunc(before.configuredCodings, isInBucket)
 	after := before
 	after.configuredCodings = slices.Concat(before.configuredCodings, codings)
+	buckets := setBucket(slices.Clone(d.Buckets), bucket)
+	err = d.checkRecodingSpace(buckets, after, observed)
+	if err != nil {
+		return err
+	}
+	after.requiredBytes = max(after.requiredBytes, d.estimateRecodedBytes(buckets, observed))
 	regression := d.findRegression(before, after, observed)
 	if regression != "" {
 		return newRefusal("%s; choose another coding, or add storage servers first", regression)

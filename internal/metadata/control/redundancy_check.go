@@ -55,10 +55,13 @@ func (d *draft) checkRedundancyChange(previous *protocol.Settings, observed *obs
 		err = cmp.Or(d.checkRackLabels(previous), d.checkStripeWidths(previous, after, observed))
 	}
 	if (err == nil) && changesStripes && updated.RecodesAllBuckets {
-		after.requiredBytes = max(after.requiredBytes, d.estimateRecodedBytes(observed))
+		after.requiredBytes = max(after.requiredBytes, d.estimateRecodedBytes(d.Buckets, observed))
+		if !isForced {
+			err = d.checkRecodingSpace(d.Buckets, after, observed)
+		}
 	}
-	if (err == nil) && changesStripes && !isForced {
-		err = d.checkStorageSpace(previous, after, observed)
+	if (err == nil) && isRackRuleTighter(previous, updated) && !isForced {
+		err = d.checkStorageSpace(after, observed)
 	}
 	if (err == nil) && changesReplicas {
 		err = d.checkReplicaCount(previous.ReplicaCount, observed, isForced)
@@ -153,15 +156,8 @@ func (d *draft) checkStripeWidths(previous *protocol.Settings, after layout, obs
 	return err
 }
 
-// checkStorageSpace estimates whether the stored data fits after the moves and the re-coding that the change starts.
-func (d *draft) checkStorageSpace(previous *protocol.Settings, after layout, observed *observation) error {
-	switch {
-	case isRackRuleTighter(previous, d.Settings):
-	case d.Settings.RecodesAllBuckets:
-		after.requiredBytes = d.estimateRecodedBytes(observed)
-	default:
-		return nil
-	}
+// checkStorageSpace estimates whether the stored data fits after the moves that a tighter rack rule starts.
+func (d *draft) checkStorageSpace(after layout, observed *observation) error {
 	usableBytes := d.project(after.omitLost(), observed).ComputeUsableBytes()
 	if usableBytes < after.requiredBytes {
 		return newRefusal("the stored data would need about %s, but distinct machines and racks have space for %s; "+
@@ -169,24 +165,6 @@ func (d *draft) checkStorageSpace(previous *protocol.Settings, after layout, obs
 			humanize.IBytes(after.requiredBytes), humanize.IBytes(usableBytes))
 	}
 	return nil
-}
-
-// estimateRecodedBytes assumes full stripes in the most efficient coding of any bucket, so it errs toward less.
-func (d *draft) estimateRecodedBytes(observed *observation) uint64 {
-	parityCount := d.Settings.ParityFragmentCount
-	parityRatio := float64(parityCount) / float64(d.Settings.DataFragmentCount)
-	for _, bucket := range d.Buckets {
-		policy := bucket.RecodePolicy
-		if (policy.GetDataFragmentCount() > 0) && !bucket.IsDeleted {
-			parityRatio = min(parityRatio,
-				float64(max(policy.ParityFragmentCount, parityCount))/float64(policy.DataFragmentCount))
-		}
-	}
-	var objectBytes uint64
-	for _, report := range observed.groupReports {
-		objectBytes += report.ObjectBytes
-	}
-	return uint64(float64(objectBytes) * (1 + parityRatio))
 }
 
 func (d *draft) checkReplicaCount(previousCount uint32, observed *observation, isForced bool) error {

@@ -34,7 +34,8 @@ func newCodingFixture(t *testing.T) *mapFixture {
 func TestChangeThatTheClusterCannotHoldIsRefused(t *testing.T) {
 	f := newCodingFixture(t)
 	observed := newObservation()
-	observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{0: {ObjectBytes: 350 * gibibyte}}
+	f.changeDraft(func(d *draft) { d.Buckets = append(d.Buckets, &protocol.Bucket{Id: 1, Name: "runs"}) })
+	observed.bucketSizes.bytesByBucketID = map[protocol.BucketID]uint64{1: 350 * gibibyte}
 	for expectedMessage, modify := range map[string]func(*protocol.Settings){
 		"11 storage machines, but the cluster has 8": setCoding(8, 3),
 		"new parity count, needs 9 storage":          setCoding(1, 5),
