@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -17,7 +16,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/survival"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func (a *application) newStatusCommand() *cobra.Command {
@@ -62,17 +60,6 @@ func writeVerdict(text *strings.Builder, verdict admin.Verdict) {
 		fmt.Fprintf(text, "  %s\n", quoteText(finding))
 	}
 	fmt.Fprintln(text)
-}
-
-func writeClientActivity(text *strings.Builder, clients *admin.ClientActivity) {
-	if clients == nil {
-		return
-	}
-	fmt.Fprintf(text, "clients:      %.1f operations/s, %.1f errors/s; put p99 %s, get p99 %s",
-		clients.OperationsPerSecond, clients.FailuresPerSecond,
-		admin.FormatLatency(clients.PutP99Ms), admin.FormatLatency(clients.GetP99Ms))
-	fmt.Fprintf(text, "; %s/s written, %s/s read\n",
-		humanize.IBytes(uint64(clients.WrittenBytesPerSecond)), humanize.IBytes(uint64(clients.ReadBytesPerSecond)))
 }
 
 func formatStatus(status *admin.Status) string {
@@ -120,103 +107,18 @@ func formatStatus(status *admin.Status) string {
 			quoteText(node.FormatLocation()), quoteText(node.Version), state, details, strings.Join(disks, ", "))
 	}
 	table.Flush()
-	capacity := status.Capacity
-	repair := status.Repair
-	reclamation := status.Reclamation
-	fmt.Fprintf(&text, "\nobjects:      %d, %s\n", status.ObjectCount, humanize.IBytes(status.ObjectBytes))
-	if len(status.LeaderlessShardIDs) > 0 {
-		fmt.Fprintf(&text, "              not counting %d shards without a leader\n", len(status.LeaderlessShardIDs))
+	for _, section := range status.ListSummary(quoteText) {
+		fmt.Fprintf(&text, "\n%s", formatSection(section.Label, section.Lines))
 	}
-	if status.ObjectLayout == protocol.ObjectLayout1 {
-		fmt.Fprintln(&text, "              new objects are not encrypted; once every node and client runs v0.5.0, run")
-		fmt.Fprintln(&text, "              'cpstore settings --object-layout 2'")
-	}
-	writeClientActivity(&text, status.Clients)
-	fmt.Fprintf(
-		&text, "capacity:     %s stored, %s free\n", humanize.IBytes(capacity.StoredBytes),
-		humanize.IBytes(capacity.FreeBytes),
-	)
-	if capacity.FlashTotalBytes > 0 && capacity.FlashTotalBytes < capacity.TotalBytes {
-		fmt.Fprintf(&text, "              flash has %s of %s free\n",
-			humanize.IBytes(capacity.FlashFreeBytes), humanize.IBytes(capacity.FlashTotalBytes))
-	}
-	refusal := status.DescribePutRefusal()
-	if refusal != "" {
-		fmt.Fprintf(&text, "              %s\n", refusal)
-	}
-	for _, mount := range status.MissingMounts {
-		fmt.Fprintf(&text, "mounts:       %s\n", mount)
-	}
-	for _, description := range status.DescribeSwappedDisks() {
-		fmt.Fprintf(&text, "mounts:       %s\n", description)
-	}
-	writeOfflineReasons(&text, status.Nodes)
-	fmt.Fprintf(&text,
-		"shards:       %d and the control group; of these %d groups, %d under-replicated, %d without a leader\n",
-		status.ShardCount, status.ShardCount+1, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
-	if status.BalancingShardCount > 0 {
-		fmt.Fprintf(&text, "              %d move a replica for balance\n", status.BalancingShardCount)
-	}
-	for _, divergence := range status.Divergences {
-		fmt.Fprintf(&text, "              %s\n", divergence)
-	}
-	fmt.Fprintf(&text, "replicas:     %d of each group\n", status.Redundancy.ReplicaCount)
-	fmt.Fprintf(&text, "coding:       %s\n", strings.Join(status.Redundancy.DescribeCoding(), "\n              "))
-	fmt.Fprintf(&text, "witnesses:    %s\n", quoteText(status.Witnesses.String()))
-	fmt.Fprintf(&text, "stripes:      %s degraded, %s unreadable\n",
-		status.FormatStripeCount(status.DegradedStripeCount), status.FormatStripeCount(status.UnreadableStripeCount))
-	if status.UncountedShardCount > 0 {
-		fmt.Fprintf(&text, "              %d shards are not yet counted\n", status.UncountedShardCount)
-	}
-	fmt.Fprintln(&text, formatSurvival(status.Survival))
-	notice := status.DescribeRecovery()
-	if notice != "" {
-		fmt.Fprintf(&text, "recovery:     %s\n", notice)
-	}
-	fmt.Fprintf(&text, "backup:       %s\n", status.Backup)
-	fmt.Fprintf(&text, "repair:       %d fragments rebuilt, %s/s; %d disks lost, %d draining\n",
-		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount,
-		repair.DrainingDiskCount)
-	if status.IsRebalancingPaused {
-		fmt.Fprintln(&text, "              rebalancing is paused")
-	}
-	for _, drain := range status.Drains {
-		fmt.Fprintf(&text, "drain:        %s: %s\n", quoteText(drain.FormatTarget()), drain.Description)
-	}
-	fmt.Fprintf(&text, "reclamation:  %d deletes queued, %d fragments unconfirmed (oldest %.0f s)",
-		reclamation.QueuedDeleteCount, reclamation.UnconfirmedFragmentCount, reclamation.OldestUnconfirmedAgeSeconds)
-	fmt.Fprintf(&text, ", %s being freed", humanize.IBytes(reclamation.UnreclaimedBytes))
-	writeRecommendedSysctls(&text, status.Nodes)
 	return text.String()
 }
 
+func formatSection(label string, lines []string) string {
+	return fmt.Sprintf("%-14s%s", label+":", strings.Join(lines, "\n              "))
+}
+
 func formatSurvival(assessment survival.Assessment) string {
-	return "survives:     " + strings.Join(assessment.ListLines(), "\n              ")
-}
-
-func writeOfflineReasons(text *strings.Builder, nodes []admin.NodeStatus) {
-	for _, node := range nodes {
-		for _, disk := range node.Disks {
-			if disk.OfflineReason != "" {
-				fmt.Fprintf(text, "offline:      %s of %s: %s\n",
-					quoteText(disk.Path), quoteText(node.Name), quoteText(disk.OfflineReason))
-			}
-		}
-	}
-}
-
-func writeRecommendedSysctls(text *strings.Builder, nodes []admin.NodeStatus) {
-	namesBySetting := map[string][]string{}
-	for _, node := range nodes {
-		for _, setting := range node.RecommendedSysctls {
-			namesBySetting[setting] = append(namesBySetting[setting], node.Name)
-		}
-	}
-	for _, setting := range slices.Sorted(maps.Keys(namesBySetting)) {
-		names := namesBySetting[setting]
-		fmt.Fprintf(text, "\nkernel:       set %s on %d of %d nodes, such as %s",
-			quoteText(setting), len(names), len(nodes), quoteText(names[0]))
-	}
+	return formatSection(admin.SurvivalLabel, assessment.ListLines())
 }
 
 func formatDisk(disk admin.DiskStatus, isNodeDown bool) string {

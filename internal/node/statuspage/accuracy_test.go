@@ -3,6 +3,7 @@ package statuspage_test
 import (
 	"bytes"
 	"fmt"
+	"html"
 	"net/http"
 	"slices"
 	"testing"
@@ -114,4 +115,50 @@ func TestPageShowsTheLossOfEveryGatewayAsOutage(t *testing.T) {
 		gateways[1].Kill()
 		time.Sleep(10 * time.Second)
 	}, "<h2>outage", `"bad">S3 requests fail: every gateway is down`)
+}
+
+func TestPageShowsNoSizeOfADownServer(t *testing.T) {
+	checkPageAfter(t, func(_ *testing.T, f *fixture) {
+		f.GetNode("storage-1").Kill()
+		time.Sleep(10 * time.Second)
+	}, `<td>storage-1</td>.*size unknown`, `title="storage-1: down"`, `<td>storage-2</td>.*<meter`)
+}
+
+// The command prints the lines of ListSummary.
+func TestPageHasEveryLineOfTheCommand(t *testing.T) {
+	var lines []string
+	page := runInCluster(t, func(t *testing.T, f *fixture) string {
+		_, err := f.client.Put(t.Context(), "runs", "key", bytes.NewReader(make([]byte, 1<<20)), client.PutOptions{})
+		require.NoError(t, err)
+		update := client.BucketUpdate{Coding: &client.Coding{DataFragments: 6, ParityFragments: 2}}
+		require.NoError(t, f.client.UpdateBucket(t.Context(), "runs", update))
+		// The re-coding needs every server.
+		f.GetNode("storage-1").Kill()
+		time.Sleep(time.Minute)
+		status, err := admin.GetStatus(t.Context(), f.router)
+		require.NoError(t, err)
+		for _, section := range status.ListSummary(func(text string) string { return text }) {
+			if section.Label != "clients" {
+				lines = append(lines, section.Lines...)
+			}
+		}
+		return f.requirePage("/", http.StatusOK, "<dt>witnesses</dt>", "to be re-coded")
+	})
+	document := html.UnescapeString(statuspage.RenderInChromium(t, page))
+	for _, line := range lines {
+		require.Contains(t, document, ">"+line+"<")
+	}
+}
+
+func TestFindIgnoresPastedSpaces(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) string {
+		const paddedKey = "padded "
+		for key, size := range map[string]int{"key": 1, "padded": 1, paddedKey: 1 << 20} {
+			_, err := f.client.Put(t.Context(), "runs", key, bytes.NewReader(make([]byte, size)), client.PutOptions{})
+			require.NoError(t, err)
+		}
+		f.requirePage("/?find=+runs+", http.StatusOK, "<td>runs</td>")
+		f.requirePage("/?find=+runs/key+", http.StatusOK, "Its data is in its metadata entry")
+		return f.requirePage("/?find=runs/padded+", http.StatusOK, `id="location"`)
+	})
 }

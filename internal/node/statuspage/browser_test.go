@@ -54,20 +54,21 @@ func loadInChromium(t *testing.T, url, windowSize string) string {
 // phoneFrame measures a page in a frame, because Chromium's window cannot be that narrow.
 const phoneFrame = `<body style="margin: 0"><iframe width="390" height="4000" style="border: 0" srcdoc="%s" onload="
 	const page = this.contentDocument;
-	const wrappedCells = [...page.querySelectorAll('th, td:not(.text)')].filter(cell => {
+	const wrappedCells = [...page.querySelectorAll('th, td:not(.text, .long)')].filter(cell => {
 		const range = page.createRange();
 		range.selectNodeContents(cell);
 		return range.getBoundingClientRect().height > 30;
 	});
 	page.querySelectorAll('.scroll').forEach(table => table.scrollTo(10000, 0));
 	const names = [...page.querySelectorAll('td:first-child')];
-	const hiddenNames = names.filter(cell => cell.getBoundingClientRect().left < 0);
+	const hiddenNames = names.filter(cell => cell.getBoundingClientRect().left < 0 ||
+		cell.getBoundingClientRect().width > 200 || cell.scrollWidth > cell.clientWidth);
 	document.title = page.documentElement.scrollWidth + ' px, ' + wrappedCells.length + ' wrapped cells, ' +
 		hiddenNames.length + ' hidden names';
 "></iframe>`
 
-// CheckPhoneLayout requires that page fits a width of 390 px, that no name or number in its tables wraps,
-// and that a row's name stays visible when its table is scrolled.
+// CheckPhoneLayout requires that page fits a width of 390 px, that no short name or number in its tables wraps,
+// and that a row's name stays whole and visible when its table is scrolled.
 func CheckPhoneLayout(t *testing.T, page string) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(writer, phoneFrame, html.EscapeString(page))
@@ -89,6 +90,33 @@ func RenderInChromium(t *testing.T, page string) string {
 func TestLargeClusterFitsAPhone(t *testing.T) {
 	_, page := fetchPage(t, startPage(t, newTestStatus(240, 9, 256), nil), http.MethodGet, "admin", testSecret)
 	CheckPhoneLayout(t, page)
+}
+
+func TestLongNamesFitAPhone(t *testing.T) {
+	status := newTestStatus(8, 3, 16)
+	for _, node := range status.Map.Nodes {
+		node.Name = "sequencing_centre_cambridge_building_7_" + node.Name
+	}
+	_, page := fetchPage(t, startPage(t, status, nil), http.MethodGet, "admin", testSecret)
+	CheckPhoneLayout(t, page)
+}
+
+// searchFrame submits the form at a phone's size, and then reports whether the result is in view.
+const searchFrame = `<iframe src="/" width="390" height="700" onload="
+	const form = this.contentDocument.forms[0];
+	if (form.find.value === '') {
+		form.find.value = 'runs';
+		form.submit();
+		return;
+	}
+	const bounds = form.nextElementSibling.getBoundingClientRect();
+	fetch('/state?state=' + (bounds.top >= 0 && bounds.bottom <= 700));
+"></iframe>`
+
+func TestResultOfFindIsInViewOnAPhone(t *testing.T) {
+	t.Parallel()
+	states := openInFrame(t, searchFrame, func() bool { return true })
+	require.Equal(t, "true", receiveState(t, states))
 }
 
 // openInChromium keeps url open until the caller calls closeBrowser.
@@ -117,20 +145,18 @@ const observerFrame = `<iframe src="/" onload="
 	this.onload = null;
 "></iframe>`
 
-func TestPageOfAHungNodeShowsNoVerdictAndKeepsItsInput(t *testing.T) {
-	t.Parallel()
+// openInFrame opens frame, which embeds the page, and returns what it sends to /state. A request for the page gets no
+// answer unless isAnswered returns true.
+func openInFrame(t *testing.T, frame string, isAnswered func() bool) <-chan string {
 	page := startPage(t, newTestStatus(8, 3, 16), nil)
 	states := make(chan string, 100)
-	var loadCount atomic.Int32
 	routes := http.NewServeMux()
-	routes.HandleFunc("/observer", func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(writer, observerFrame)
-	})
+	routes.HandleFunc("/frame", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, frame) })
 	routes.HandleFunc("/state", func(_ http.ResponseWriter, request *http.Request) {
 		states <- request.FormValue("state")
 	})
 	routes.HandleFunc("/{$}", func(writer http.ResponseWriter, request *http.Request) {
-		if loadCount.Add(1) == 2 {
+		if !isAnswered() {
 			<-request.Context().Done()
 			return
 		}
@@ -143,16 +169,28 @@ func TestPageOfAHungNodeShowsNoVerdictAndKeepsItsInput(t *testing.T) {
 		_, _ = response.Body.WriteTo(writer)
 	})
 	proxy := httptest.NewServer(routes)
-	defer proxy.Close()
-	defer openInChromium(t, proxy.URL+"/observer")()
+	t.Cleanup(proxy.Close)
+	t.Cleanup(openInChromium(t, proxy.URL+"/frame"))
+	return states
+}
+
+func receiveState(t *testing.T, states <-chan string) string {
+	select {
+	case state := <-states:
+		return state
+	case <-time.After(2 * time.Minute):
+		require.FailNow(t, "the frame has reported no state")
+		return ""
+	}
+}
+
+func TestPageOfAHungNodeShowsNoVerdictAndKeepsItsInput(t *testing.T) {
+	t.Parallel()
+	var loadCount atomic.Int32
+	states := openInFrame(t, observerFrame, func() bool { return loadCount.Add(1) != 2 })
 	const answered = "outage: cpstore status|outage|typed"
 	for _, expected := range []string{answered, "unknown: cpstore status|Unknown|typed", answered} {
-		select {
-		case state := <-states:
-			require.Equal(t, expected, state)
-		case <-time.After(2 * time.Minute):
-			require.FailNow(t, "the page did not change", "expected %q", expected)
-		}
+		require.Equal(t, expected, receiveState(t, states))
 	}
 }
 
@@ -191,7 +229,7 @@ func TestPageInChromium(t *testing.T) {
 			// The serialized DOM escapes text nodes, so names that became elements would not match.
 			require.Contains(t, document, "<title>outage: cpstore status</title>")
 			require.Contains(t, document, `<td>&lt;script&gt;document.title="injected"&lt;/script&gt;</td>`)
-			require.Contains(t, document, `<td>"&gt;&lt;img src=x id=injected&gt;</td>`)
+			require.Contains(t, document, `>"&gt;&lt;img src=x id=injected&gt;</td>`)
 			require.NotContains(t, document, `<img src="x"`)
 			require.Equal(t, 1, strings.Count(document, "<script"), "only the script that reloads the page")
 			require.Equal(t, size.storageCount, strings.Count(document, `<a href="#node-`))

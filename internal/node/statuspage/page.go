@@ -57,6 +57,8 @@ type page struct {
 	Problems []problem
 	Shards   []shard
 	Keys     []admin.Key
+	// Sections holds those of `cpstore status`, except the two that have their own form.
+	Sections []admin.Section
 }
 
 type rack struct {
@@ -73,6 +75,13 @@ type server struct {
 	Condition string
 	// Hue identifies a metadata server in the shard grid.
 	Hue int
+}
+
+// HasUnknownSize reports whether a disk in service sends no report. The map omits its small and recent changes.
+func (s server) HasUnknownSize() bool {
+	return s.IsDown || slices.ContainsFunc(s.Disks, func(disk admin.DiskStatus) bool {
+		return disk.IsOffline && (disk.State == "active")
+	})
 }
 
 // space sums the active disks.
@@ -121,6 +130,11 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 		UsedRatio:   admin.ComputeUsedRatio(status.Capacity.TotalBytes, status.Capacity.FreeBytes),
 		Plots:       buildPlots(status.Details.History),
 	}
+	// The template escapes the text.
+	sections := status.ListSummary(func(text string) string { return text })
+	p.Sections = slices.DeleteFunc(sections, func(section admin.Section) bool {
+		return (section.Label == admin.SurvivalLabel) || (section.Label == admin.DrainLabel)
+	})
 	racks := map[string]*rack{}
 	servers := map[protocol.NodeID]*server{}
 	for _, node := range status.Nodes {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
@@ -40,8 +41,14 @@ func runSearch(ctx context.Context, router *routing.Router, status *admin.Status
 	query := request.URL.Query().Get("find")
 	result := search{Query: query}
 	name, key, isExactName := strings.Cut(query, "/")
-	if key != "" {
+	// Pasted text may have spaces at its ends. A key can end with one, so that is tried first.
+	name = strings.TrimSpace(name)
+	trimmedKey := strings.TrimRightFunc(key, unicode.IsSpace)
+	if trimmedKey != "" {
 		result.Location, result.LocationError = status.LocateObject(ctx, router, name, key, newCaller(request))
+	}
+	if (trimmedKey != key) && (protocol.GetCode(result.LocationError) == protocol.Code_NOT_FOUND) {
+		result.Location, result.LocationError = status.LocateObject(ctx, router, name, trimmedKey, newCaller(request))
 	}
 	view := router.View()
 	var buckets []*protocol.Bucket
