@@ -527,8 +527,9 @@ func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpd
 }
 
 // Wait blocks until the key exists with a version above afterVersion, or ctx
-// ends. The shard's leader holds the request, so nothing is polled. Once the
-// bucket has been found, Wait continues through outages.
+// ends. The shard's leader holds the request, and only beyond its limit of
+// waits does the client poll. Once the bucket has been found, Wait continues
+// through outages.
 func (c *Client) Wait(ctx context.Context, bucket, key string, afterVersion uint64) (info ObjectInfo, err error) {
 	return c.objects.Wait(ctx, bucket, key, afterVersion)
 }
@@ -700,7 +701,8 @@ type Identity = objectio.Identity
 //		Prefix     string
 //		IsDisabled bool
 //		// ObjectAge deletes a current version, as Delete does, this long after its ModifiedAt. An object
-//		// is kept while its directory, or one above it, has another object named ManifestName.
+//		// is kept while its directory, or one above it, has another object named ManifestName, unless no rule covers
+//		// that manifest or any file that it lists.
 //		ObjectAge time.Duration
 //		// NoncurrentAge permanently deletes a version this long after it ceased to be current.
 //		// A bucket with a Retention refuses it.
@@ -1307,7 +1309,8 @@ func (c *Client) HasListedKey(
 
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
 // Success means that the manifest lists exactly the directory's entries, and that each file is stored.
-// Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
+// Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices, unless a matching
+// manifest lacks its content type.
 // If that call had begun to commit invisible files, it publishes their state, and then compares the directory with it.
 // With Until and the marker of that call, a difference is only a warning.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.

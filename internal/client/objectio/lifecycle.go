@@ -18,7 +18,8 @@ type LifecycleRule struct {
 	Prefix     string
 	IsDisabled bool
 	// ObjectAge deletes a current version, as Delete does, this long after its ModifiedAt. An object
-	// is kept while its directory, or one above it, has another object named ManifestName.
+	// is kept while its directory, or one above it, has another object named ManifestName, unless no rule covers
+	// that manifest or any file that it lists.
 	ObjectAge time.Duration
 	// NoncurrentAge permanently deletes a version this long after it ceased to be current.
 	// A bucket with a Retention refuses it.

@@ -92,8 +92,9 @@ func (c *Client) StatGuarded(
 }
 
 // Wait blocks until the key exists with a version above afterVersion, or ctx
-// ends. The shard's leader holds the request, so nothing is polled. Once the
-// bucket has been found, Wait continues through outages.
+// ends. The shard's leader holds the request, and only beyond its limit of
+// waits does the client poll. Once the bucket has been found, Wait continues
+// through outages.
 func (c *Client) Wait(ctx context.Context, bucket, key string, afterVersion uint64) (info ObjectInfo, err error) {
 	err = c.RunWithKey(ctx, "wait for", bucket, key, func(t Target) error {
 		info, _, err = c.waitForVersion(ctx, t, &protocol.LookupRequest{AfterVersion: afterVersion})

@@ -100,7 +100,8 @@ type publication struct {
 
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
 // Success means that the manifest lists exactly the directory's entries, and that each file is stored.
-// Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
+// Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices, unless a matching
+// manifest lacks its content type.
 // If that call had begun to commit invisible files, it publishes their state, and then compares the directory with it.
 // With Until and the marker of that call, a difference is only a warning.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
