@@ -39,6 +39,11 @@ type arrival struct {
 	startTime, renewalTime time.Time
 }
 
+// isSlow reports whether bytes of the body have been arriving for slowFrameDuration. A wait for memory precedes that.
+func (a *arrival) isSlow(now time.Time) bool {
+	return (a.timer != nil) && (now.Sub(a.startTime) >= slowFrameDuration)
+}
+
 // chargeRequest charges the arriving call until it is finished. A request within the connection's guarantee counts
 // toward the shared budget only from endArrival.
 func (c *serverConnection) chargeRequest(call *Call) {

@@ -10,6 +10,44 @@ import (
 // progressFlag, in a call ID, asks for progress reports. A server of v0.5.0 ignores it.
 const progressFlag = 1 << (timeoutShift - 1)
 
+// slowFrameDuration is the transfer time from which a frame counts as progress of the calls that wait for it or behind
+// it. Faster frames do not explain a late answer.
+const slowFrameDuration = 300 * time.Millisecond
+
+// replyMeter notices a frame that arrives slowly.
+type replyMeter struct {
+	// frameCount counts the complete frames.
+	frameCount atomic.Uint64
+	// These are guarded by clientConnection.mutex. frameStartTime is the first check that has seen seenFrameCount.
+	seenFrameCount uint64
+	frameStartTime time.Time
+}
+
+// checkSlowFrame follows the arrival of bytes, and reports whether they belong to a slow frame.
+func (m *replyMeter) checkSlowFrame(isEstablished bool) bool {
+	frameCount := m.frameCount.Load()
+	if (frameCount != m.seenFrameCount) || !isEstablished || m.frameStartTime.IsZero() {
+		m.seenFrameCount, m.frameStartTime = frameCount, time.Now()
+	}
+	return time.Since(m.frameStartTime) >= slowFrameDuration
+}
+
+// reportLinkProgress calls the Request.OnProgress of the call with firstCallID, and of each later one.
+func (c *clientConnection) reportLinkProgress(firstCallID uint64) {
+	const sequenceMask = progressFlag - 1
+	var callbacks []func()
+	c.mutex.Lock()
+	for id, pending := range c.calls {
+		if (pending.onProgress != nil) && ((id & sequenceMask) >= (firstCallID & sequenceMask)) {
+			callbacks = append(callbacks, pending.onProgress)
+		}
+	}
+	c.mutex.Unlock()
+	for _, onProgress := range callbacks {
+		onProgress()
+	}
+}
+
 // AcceptsProgress reports whether the request has a Request.OnProgress.
 func (c *Call) AcceptsProgress() bool { return (c.id & progressFlag) != 0 }
 

@@ -191,6 +191,10 @@ func (s *sender) writeBatch(mayBlock bool) error {
 		if !mayBlock {
 			return nil
 		}
+		if s.socket.rawConn != nil {
+			// writeTimeout then bounds a pause, and not the whole batch on a slow link.
+			return s.socket.waitUntilWritable()
+		}
 		err := s.socket.writeBlocking(s.unsent.Bytes)
 		if err != nil {
 			return err

@@ -361,7 +361,11 @@ func (c *serverConnection) sendKeepAlive() {
 		c.keepAliveTime = now
 	} else if now.Sub(c.keepAliveTime) >= keepAliveInterval && c.sender.queuedBytes.Load() == 0 {
 		c.keepAliveTime = now
-		c.send(newControlFrame(kindPong, nil), flushInline)
+		pong := newControlFrame(kindPong, nil)
+		if c.arrival.isSlow(now) {
+			pong.setCallID(c.arrival.prefix.callID)
+		}
+		c.send(pong, flushInline)
 	}
 }
 

@@ -86,6 +86,8 @@ type batch struct {
 	startedAt time.Time
 	// progressTime is the start of the timeout. It equals startedAt unless isPartOfJob.
 	progressTime time.Time
+	// transferTime is that of the latest recordLinkProgress, or nil.
+	transferTime atomic.Pointer[time.Time]
 	// lastQueuedAnswer is that of the Transfer.
 	lastQueuedAnswer *atomic.Pointer[queuedAnswer]
 	// deadline, unless zero, lets servers drop the requests that are still queued then.
@@ -152,6 +154,9 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 	request.Deadline = b.deadline
 	request.CallLog = b.callLog
 	request.TransferBytes = b.requestBytes
+	if b.isPartOfJob {
+		request.OnProgress = b.recordLinkProgress
+	}
 	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) {
 		b.complete(started, payload, err)
 	})

@@ -1,9 +1,11 @@
 package stripeio
 
 // A saturated cluster or a slow link must delay a job, not fail it. So the timeout of a job's operation counts from the
-// latest sign that it waits in a queue: a refusal with OVERLOADED, or a late answer to a request of about its own age.
+// latest sign that it waits in a queue: a refusal with OVERLOADED, a late answer to a request of about its own age, or
+// bytes that a slow link transfers for it.
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 const (
 	// minQueuedLatency is the latency from which an answer shows a queue. Prompt answers do not explain a late request.
 	minQueuedLatency = time.Second
-	// An operation ends after maxTimeoutCount timeouts in any case, since the queue of a hung disk stays full.
+	// An operation ends after maxTimeoutCount timeouts without a transfer, since the queue of a hung disk stays full.
 	maxTimeoutCount = 10
 )
 
@@ -25,6 +27,9 @@ func (b *batch) recordAnswer(startTime time.Time, latency time.Duration) {
 		b.lastQueuedAnswer.Store(&queuedAnswer{startTime: startTime, endTime: startTime.Add(latency)})
 	}
 }
+
+// recordLinkProgress may be called on any goroutine.
+func (b *batch) recordLinkProgress() { b.transferTime.Store(new(time.Now())) }
 
 // recordOverload follows a refusal with OVERLOADED.
 func (b *batch) recordOverload() {
@@ -44,10 +49,14 @@ func (b *batch) checkDeadline(ctx context.Context, timeout time.Duration) error 
 	if isProgress && answer.endTime.After(b.progressTime) {
 		b.progressTime = answer.endTime
 	}
+	transferTime := *cmp.Or(b.transferTime.Load(), &b.startedAt)
+	if transferTime.After(b.progressTime) {
+		b.progressTime = transferTime
+	}
 	if time.Since(b.progressTime) >= timeout {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "timed out after %s", timeout)
 	}
-	if time.Since(b.startedAt)/maxTimeoutCount >= timeout {
+	if time.Since(transferTime)/maxTimeoutCount >= timeout {
 		return protocol.Errorf(
 			protocol.Code_UNAVAILABLE, "timed out after %s at overloaded servers", maxTimeoutCount*timeout,
 		)

@@ -82,3 +82,26 @@ func TestJobWaitsWhileRequestsOfItsAgeAreAnswered(t *testing.T) {
 		require.Less(f.t, time.Since(startTime), DefaultTimeout+2*maxCheckInterval)
 	})
 }
+
+// Each fragment takes several timeouts, and none is complete before the others nearly are.
+func TestJobWaitsWhileSlowLinkTransfersBytes(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		const stripeBytes, bytesPerSecond = 8 << 20, 256 << 10
+		f.transfer.Timeout = 3 * time.Second
+		ctx := admission.WithoutQueueBound(f.t.Context())
+		for index := range f.failures {
+			f.network.SetBandwidth("client", getHostName(protocol.NodeID(index+1)), bytesPerSecond)
+			f.network.SetBandwidth(getHostName(protocol.NodeID(index+1)), "client", bytesPerSecond)
+		}
+		startTime := time.Now()
+		stripe, err := f.transfer.Stage(ctx, protocol.NewAttemptID(1, 1, time.Now()), make([]byte, stripeBytes))
+		require.NoError(f.t, err)
+		require.Greater(f.t, time.Since(startTime), 2*f.transfer.Timeout)
+
+		startTime = time.Now()
+		fragments, err := f.transfer.ReadFragments(ctx, stripe, []int{0})
+		require.NoError(f.t, err)
+		ReleaseAll(fragments)
+		require.Greater(f.t, time.Since(startTime), 2*f.transfer.Timeout)
+	})
+}
