@@ -65,6 +65,7 @@ type roundTripMeter struct {
 	nextIndex  int
 	sampleTime time.Time
 	slots      delaySlots
+	arrivals   arrivalSlots
 	peerHealth *protocol.LinkHealth
 	// peerStartTime is the peer's startTime plus the one-way delay. It is zero until a probe arrives.
 	peerStartTime time.Time
@@ -109,6 +110,7 @@ func (m *roundTripMeter) receiveProbe(probe *protocol.RoundTripProbe) {
 		sample = min(max(sample, 0), maxRoundTripSample)
 		m.sampleTime = now
 		m.slots.addSample(now.Sub(m.startTime), sample)
+		m.arrivals.addSample(now.Sub(m.startTime), sample)
 		m.samples[m.nextIndex] = sample
 		m.nextIndex = (m.nextIndex + 1) % len(m.samples)
 	}

@@ -28,3 +28,17 @@ func TestProbesMeasureTheRoundTripWithoutACommonClock(t *testing.T) {
 		require.InEpsilon(t, outgoingDelay+incomingDelay, local.computeTailLocked(), 0.01)
 	})
 }
+
+func TestPersistentDelayNeedsTwoStalls(t *testing.T) {
+	const stallDuration = 3 * time.Second
+	var slots arrivalSlots
+	for elapsed := time.Duration(0); elapsed < stallDuration; elapsed += probeInterval {
+		slots.addSample(elapsed, time.Millisecond)
+	}
+	// The late probes of the first stall arrive on both sides of a slot's end.
+	slots.addSample(2*stallDuration-1, maxRoundTripSample)
+	slots.addSample(2*stallDuration, maxRoundTripSample)
+	require.Equal(t, time.Millisecond, slots.computeDelay(persistentSlotCount))
+	slots.addSample(3*stallDuration, maxRoundTripSample)
+	require.Equal(t, maxRoundTripSample, slots.computeDelay(persistentSlotCount))
+}

@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -159,9 +160,9 @@ func (f *fixture) setRaftDelay(node *simcluster.Node, delay time.Duration) {
 	}
 }
 
-// runLossyServerTrial reports whether a server beside busy peers is degraded and leads nothing after lossDuration.
-func runLossyServerTrial(t *testing.T, lossDuration time.Duration) (hasHandedOver bool) {
-	const busyDelay, lossProbability = 12 * time.Millisecond, 0.3
+// measureHandover returns when a lossy server beside busy peers last led a group, and requires that it is degraded.
+func measureHandover(t *testing.T, lossProbability float64) (handoverDuration time.Duration) {
+	const busyDelay, checkInterval, maxDuration = 12 * time.Millisecond, 200 * time.Millisecond, 30 * time.Second
 	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 6, 12 }
 	simulate := func(t *testing.T, f *fixture) {
 		f.waitForPreferredLeaders()
@@ -172,30 +173,36 @@ func runLossyServerTrial(t *testing.T, lossDuration time.Duration) (hasHandedOve
 		time.Sleep(2 * time.Second)
 		lossy := nodes[0]
 		require.Positive(t, f.readMetric(lossy, "cpstore_raft_led_groups"))
-		stopWriting := f.startWriting()
+		defer f.startWriting()()
 		f.Network.SetPacketLoss(lossy.Config.Name, lossProbability)
-		time.Sleep(lossDuration)
-		hasHandedOver = (f.readMetric(lossy, degradedMetric) > 0) &&
-			(f.readMetric(lossy, "cpstore_raft_led_groups") == 0)
-		f.Network.SetPacketLoss(lossy.Config.Name, 0)
-		stopWriting()
+		defer f.Network.SetPacketLoss(lossy.Config.Name, 0)
+		for startTime := time.Now(); ; time.Sleep(checkInterval) {
+			require.Less(t, time.Since(startTime), maxDuration, "the server still leads, or is not degraded")
+			if f.readMetric(lossy, "cpstore_raft_led_groups") > 0 {
+				handoverDuration = time.Since(startTime)
+			} else if f.readMetric(lossy, degradedMetric) > 0 {
+				return
+			}
+		}
 	}
 	// runSimulation calls t.Parallel, so only the outer subtest waits for it.
 	t.Run("trial", func(t *testing.T) {
 		t.Run("simulation", func(t *testing.T) { runSimulation(t, configure, simulate) })
 	})
-	return hasHandedOver
+	return handoverDuration
 }
 
-// The losses are random, and 6 in 10 handovers take longer than lossDuration. So one trial must succeed,
-// which none does if busy peers extend the detection.
+// The losses are random, so each trial must end with a handover, and the median one must be prompt.
 func TestLossyServerHandsOverBesideBusyPeers(t *testing.T) {
-	const lossDuration, maxTrialCount = 2500 * time.Millisecond, 30
+	const trialCount = 9
 	t.Parallel()
-	for range maxTrialCount {
-		if runLossyServerTrial(t, lossDuration) {
-			return
+	for _, lossProbability := range []float64{0.3, 0.5} {
+		var durations []time.Duration
+		for range trialCount {
+			durations = append(durations, measureHandover(t, lossProbability))
 		}
+		slices.Sort(durations)
+		t.Logf("loss of %g: %v", lossProbability, durations)
+		require.Less(t, durations[trialCount/2], 4*time.Second)
 	}
-	t.Fatalf("none of %d trials had a handover within %s", maxTrialCount, lossDuration)
 }

@@ -22,6 +22,9 @@ const (
 	// the same for a mark without a delay, since marks often move the control group too.
 	loadDelayDuration  = 15 * time.Second
 	loadRecoveryPeriod = 4 * time.Minute
+	// That minimum is only an assumption. So it no longer applies to one mark once another server has been slow for
+	// maxUnmarkedCount observations without getting one.
+	maxUnmarkedCount = 3
 	// At most one server, or one in serversPerSlowServer, is marked slow, since the others take its load.
 	serversPerSlowServer = 4
 )
@@ -35,6 +38,8 @@ type slownessRecord struct {
 	isMarked            bool
 	// markStartTime is when the map's present or last mark was first observed.
 	markStartTime time.Time
+	// unmarkedCount counts the latest consecutive observations in which the server was slow, but not marked.
+	unmarkedCount int
 }
 
 // slownessTracker finds the metadata servers that are persistently slower than the others.
@@ -73,7 +78,25 @@ func (t *slownessTracker) observeSlowNodes(
 		isDelayed := getReplicationDelay(observed.nodes[node.Id]) > maxDelay
 		t.slowNodeIDs[node.Id] = t.records[node.Id].addSample(node.IsSlow, isDelayed, now)
 	}
+	t.releaseAssumedMark(nodes, now)
 	return t.slowNodeIDs
+}
+
+// releaseAssumedMark ends one mark that only loadRecoveryPeriod keeps, if a slow server waits for it.
+func (t *slownessTracker) releaseAssumedMark(nodes []*protocol.Node, now time.Time) {
+	waitingIndex := slices.IndexFunc(nodes, func(node *protocol.Node) bool {
+		return t.slowNodeIDs[node.Id] && (t.records[node.Id].unmarkedCount >= maxUnmarkedCount)
+	})
+	if waitingIndex < 0 {
+		return
+	}
+	for _, node := range nodes {
+		record := t.records[node.Id]
+		if t.slowNodeIDs[node.Id] && node.IsSlow && (now.Sub(record.delayedAt) >= record.recoveryPeriod) {
+			t.slowNodeIDs[node.Id] = false
+			return
+		}
+	}
 }
 
 func computeMedianDelay(observed *observation) time.Duration {
@@ -106,6 +129,10 @@ func (r *slownessRecord) addSample(isMarked, isDelayed bool, now time.Time) (isS
 		r.score = min(r.score+1, slowScore)
 	} else {
 		r.score = max(r.score-1, 0)
+	}
+	r.unmarkedCount++
+	if isMarked || (r.score < slowScore) {
+		r.unmarkedCount = 0
 	}
 	// One delayed sample does not restart the recovery period.
 	if r.score > 1 {

@@ -47,4 +47,9 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 	tracker = newObserver().slowness
 	require.NotEmpty(t, reportDelays(loadRecoveryPeriod, 1, 1, 1, 1, 1), "a new control leader")
 	require.Empty(t, reportDelays(10*time.Second, 1, 1, 1, 1, 1))
+
+	require.Empty(t, reportDelays(time.Hour, 1, 1, 1, 1, 1))
+	require.Equal(t, []protocol.NodeID{1}, reportDelays(10*time.Second, 150, 1, 1, 1, 1))
+	require.Equal(t, []protocol.NodeID{1}, reportDelays(minRecoveryPeriod, 1, 150, 1, 1, 1))
+	require.Equal(t, []protocol.NodeID{2}, reportDelays(10*time.Second, 1, 150, 1, 1, 1), "a second slow server")
 }
