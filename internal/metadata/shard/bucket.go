@@ -11,6 +11,8 @@ import (
 
 func (s *Shard) loadBuckets(r *reader) {
 	s.buckets = map[protocol.BucketID]*row.Bucket{}
+	s.retainingBucketIDs = map[protocol.BucketID]bool{}
+	s.checkedPolicies.Store(nil)
 	s.stats.sealStates = map[protocol.BucketID]sealState{}
 	s.stats.undecidedSeals = map[protocol.BucketID]sealState{}
 	s.stats.policyEpochs = map[protocol.BucketID]uint64{}
@@ -25,7 +27,9 @@ func (s *Shard) loadBuckets(r *reader) {
 		s.stats.setSealState(bucketID, newSealState(bucket))
 		if bucket.RetentionPolicy != nil {
 			s.stats.policyEpochs[bucketID] = bucket.RetentionPolicy.Epoch
+			s.stats.policyEpochSum += bucket.RetentionPolicy.Epoch
 		}
+		s.indexRetainingBucket(bucketID, bucket)
 	}
 }
 
@@ -58,6 +62,7 @@ func (t *transaction) updateBucket(bucketID protocol.BucketID, change func(*row.
 	}
 	change(bucket)
 	t.recordNameHash(bucketID, bucket)
+	t.indexRetainingBucket(bucketID, bucket)
 	if t.isInMember && (bucketID == t.command.BucketId) {
 		t.hasUnsavedBucket = true
 		return

@@ -22,6 +22,12 @@ func countRetainedRows(bucket *row.Bucket) uint64 {
 	return bucket.GetRetainedCount() + bucket.GetDeleteMarkerCount()
 }
 
+func (s *Shard) indexRetainingBucket(bucketID protocol.BucketID, bucket *row.Bucket) {
+	if countRetainedRows(bucket) > 0 {
+		s.retainingBucketIDs[bucketID] = true
+	}
+}
+
 // applyRetentionPolicy precedes the command's operation. A leader with an old map cannot restore an earlier policy.
 func (t *transaction) applyRetentionPolicy() {
 	bucketID := t.command.BucketId
@@ -70,17 +76,29 @@ func (t *transaction) updateEarlierLifetime(previousLifetimeMs uint64) {
 func (t *transaction) saveRetentionPolicy(policy *protocol.RetentionPolicy) {
 	bucketID := t.command.BucketId
 	t.updateBucket(bucketID, func(bucket *row.Bucket) { bucket.RetentionPolicy = policy })
+	t.stats.policyEpochSum += policy.Epoch - t.stats.policyEpochs[bucketID]
 	t.stats.policyEpochs = maps.Clone(t.stats.policyEpochs)
 	t.stats.policyEpochs[bucketID] = policy.Epoch
 }
 
+type policyCheck struct{ mapEpoch, policyEpochSum uint64 }
+
 // ListOutdatedPolicies returns the IDs of the buckets for which Options.GetBucket has a newer retention policy than
-// the shard has stored. The leader proposes a SyncBucket for each.
-func (s *Shard) ListOutdatedPolicies() (bucketIDs []protocol.BucketID) {
-	for bucketID, epoch := range s.GetStats().policyEpochs {
+// the shard has stored. The leader proposes a SyncBucket for each. mapEpoch is that of the map of GetBucket.
+func (s *Shard) ListOutdatedPolicies(mapEpoch uint64) (bucketIDs []protocol.BucketID) {
+	stats := s.GetStats()
+	check := policyCheck{mapEpoch: mapEpoch, policyEpochSum: stats.policyEpochSum}
+	previous := s.checkedPolicies.Load()
+	if (previous != nil) && (*previous == check) {
+		return nil
+	}
+	for bucketID, epoch := range stats.policyEpochs {
 		if s.getBucket(bucketID).GetRetentionPolicy().GetEpoch() > epoch {
 			bucketIDs = append(bucketIDs, bucketID)
 		}
+	}
+	if len(bucketIDs) == 0 {
+		s.checkedPolicies.Store(new(check))
 	}
 	return bucketIDs
 }
@@ -102,9 +120,13 @@ func (t *transaction) computeEarlierEndMs(bucketID protocol.BucketID) uint64 {
 // expireVersions removes a bounded number of the retained versions and delete markers whose lifetime has passed.
 func (t *transaction) expireVersions() {
 	var dueBucketIDs []protocol.BucketID
-	for bucketID := range t.stats.policyEpochs {
+	for bucketID := range t.retainingBucketIDs {
 		bucket := t.buckets[bucketID]
 		if countRetainedRows(bucket) == 0 {
+			delete(t.retainingBucketIDs, bucketID)
+			continue
+		}
+		if bucket.RetentionPolicy == nil {
 			continue
 		}
 		isEarlierDue := bucket.EarlierLifetime.GetMinRetiredMs() < t.computeEarlierEndMs(bucketID)

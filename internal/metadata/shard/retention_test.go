@@ -39,6 +39,30 @@ func TestRetainedVersionsPreventSeal(t *testing.T) {
 	r.requireSuccess(newSeal(1))
 }
 
+func TestIdleTickVisitsNoBucketWithoutRetainedRows(t *testing.T) {
+	r := newReplica(t)
+	r.setPolicy(versioningDisabled, shortRetentionMs)
+	r.putObject("key")
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	require.Len(t, r.shard.retainingBucketIDs, 1)
+	r.advanceTime(shortRetentionMs + 3*MaxTickElapsedMs)
+	r.applyTick(0)
+	require.Empty(t, r.shard.retainingBucketIDs)
+
+	var lookupCount int
+	r.shard.getBucket = func(protocol.BucketID) *protocol.Bucket {
+		lookupCount++
+		return r.bucket
+	}
+	require.Empty(t, r.shard.ListOutdatedPolicies(1))
+	require.Empty(t, r.shard.ListOutdatedPolicies(1))
+	require.Equal(t, 1, lookupCount)
+	r.setPolicy(versioningDisabled, longRetentionMs)
+	for range 2 {
+		require.Equal(t, []protocol.BucketID{testBucketID}, r.shard.ListOutdatedPolicies(2))
+	}
+}
+
 func TestExpiryIsSpreadOverTicks(t *testing.T) {
 	const versionCount = 2*maxExpiriesPerTick + 10
 	r := newReplica(t)
@@ -50,9 +74,9 @@ func TestExpiryIsSpreadOverTicks(t *testing.T) {
 	r.advanceTime(2 * MaxTickElapsedMs)
 
 	r.setPolicy(versioningDisabled, 0)
-	require.Equal(t, []protocol.BucketID{testBucketID}, r.shard.ListOutdatedPolicies())
+	require.Equal(t, []protocol.BucketID{testBucketID}, r.shard.ListOutdatedPolicies(1))
 	r.applyTick(0)
-	require.Empty(t, r.shard.ListOutdatedPolicies())
+	require.Empty(t, r.shard.ListOutdatedPolicies(1))
 	require.True(t, r.shard.GetStats().HasMoreWork)
 	require.Len(t, r.listVersions(""), versionCount+1-maxExpiriesPerTick)
 	require.Len(t, r.requireNoLeak(), 3*versionCount)

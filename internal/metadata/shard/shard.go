@@ -93,6 +93,8 @@ type Stats struct {
 	undecidedSeals map[protocol.BucketID]sealState
 	// policyEpochs holds the epoch of each stored retention policy, by bucket ID.
 	policyEpochs map[protocol.BucketID]uint64
+	// policyEpochSum is the sum of those, which each change raises.
+	policyEpochSum uint64
 }
 
 // Shard implements multiraft.StateMachine. Load, Apply and Publish must not run
@@ -110,12 +112,16 @@ type Shard struct {
 	rows            atomic.Pointer[rowCache]
 	scannedRowCount atomic.Int64
 	tombstones      *TombstoneRanges
+	// checkedPolicies is the input of the latest ListOutdatedPolicies without a result, or nil.
+	checkedPolicies atomic.Pointer[policyCheck]
 	// usesPointReads disables the shared and the skipped reads, so that a test can compare the results.
 	usesPointReads bool
 
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
 	buckets map[protocol.BucketID]*row.Bucket
+	// retainingBucketIDs has each bucket with a retained row. A tick removes the others.
+	retainingBucketIDs map[protocol.BucketID]bool
 	// stats shares its maps with published, so they are copied before a change.
 	stats                  Stats
 	deleteQueues           map[protocol.DiskID]DeleteQueue
