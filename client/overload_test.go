@@ -120,32 +120,6 @@ func TestOverloadIsRefusedAndEndsPromptly(t *testing.T) {
 	})
 }
 
-// computeP99 describes the puts that started from minOffset until maxOffset.
-func computeP99(results []*putResult, minOffset, maxOffset time.Duration) time.Duration {
-	var latencies []time.Duration
-	for _, result := range results {
-		if (result.startOffset >= minOffset) && (result.startOffset < maxOffset) {
-			latencies = append(latencies, result.endOffset-result.startOffset)
-		}
-	}
-	slices.Sort(latencies)
-	return latencies[len(latencies)*99/100]
-}
-
-func TestLatencyIsNormalSoonAfterShortFivefoldOverload(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts 11,000 puts")
-	}
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		const capacity = 240
-		f.limitPutRate(capacity)
-		normalRates := slices.Repeat([]int{capacity / 2}, 5)
-		overloadRates := slices.Repeat([]int{5 * capacity}, 8)
-		results := f.runOpenLoop(slices.Concat(normalRates, overloadRates, normalRates, normalRates)...)
-		require.Less(t, computeP99(results, 18*time.Second, 23*time.Second), 2*computeP99(results, 0, 5*time.Second))
-	})
-}
-
 func TestClosedLoopIsNotRefusedBySaturatedCluster(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.limitPutRate(240)

@@ -98,7 +98,6 @@ func (s *Step) recordStartLocked() {
 	s.startTime = time.Now()
 	if s.current != nil {
 		s.startStepCount = s.current.stepCount
-		s.bound.burstSteps.recordStart(s.startTime)
 	}
 }
 
@@ -110,7 +109,6 @@ func (l *Limiter) AdmitOperation(ctx context.Context, first, next Resource) (ste
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	step = l.openStepLocked(keyID)
-	step.bound.growth.arrivalCount++
 	step.current, err = l.acquireSlotLocked(ctx, keyID, first, arrivalTime)
 	if err == nil {
 		step.next, err = l.acquireSlotLocked(ctx, keyID, next, arrivalTime)
@@ -232,7 +230,7 @@ func (l *Limiter) detectOverloadLocked(keyID string, full *window, now time.Time
 	if keyID == unboundedKeyID {
 		return
 	}
-	queue := queueState{maxDelay: l.MaxQueueDelay, latency: full.latestLatency, isWindowGrowing: full.isGrowing}
+	queue := queueState{maxDelay: l.MaxQueueDelay, latency: full.latestLatency}
 	for _, w := range l.windows {
 		queue.delay = max(queue.delay, w.waiters.getDelay(keyID, now))
 		if w.waiters.length > 0 {
@@ -354,9 +352,6 @@ func (s Step) releaseSlotsLocked() {
 	}
 	if (s.operation == nil) || (s.operation.stepCount == 0) {
 		s.bound.openCount--
-	}
-	if (s.current != nil) && !s.startTime.IsZero() {
-		s.bound.burstSteps.recordEnd(s.startTime)
 	}
 	if s.next != nil {
 		s.next.reservedCount--

@@ -86,38 +86,18 @@ func TestProbesBarelyDelayAnOpenLoop(t *testing.T) {
 	})
 }
 
-// requireRecoveryFromFivefoldOverload checks the fifth and sixth second after the overload.
-func requireRecoveryFromFivefoldOverload(t *testing.T, clientCount int, overloadDuration time.Duration) {
-	const capacityShare = 0.25
-	runModel(t, func(t *testing.T, m *model) {
-		m.server.SetLimit(capacityShare * serverCapacity)
-		limiters := newLimiters(clientCount)
-		normal := m.runOpenLoop(t.Context(), limiters, 0.5*capacityShare, 10*time.Second)
-		m.runOpenLoop(t.Context(), limiters, 5*capacityShare, overloadDuration)
-		m.runOpenLoop(t.Context(), limiters, 0.5*capacityShare, 4*time.Second)
-		after := m.runOpenLoop(t.Context(), limiters, 0.5*capacityShare, 2*time.Second)
-		require.Zero(t, after.refusalCount+after.errorCount)
-		require.Less(t, after.maxLatency, 2*normal.maxLatency, "%d clients", clientCount)
-	})
-}
-
 func TestLatencyIsNormalSoonAfterFivefoldOverload(t *testing.T) {
+	const capacityShare = 0.25
 	for _, clientCount := range []int{1, 8, 40} {
-		requireRecoveryFromFivefoldOverload(t, clientCount, 20*time.Second)
-	}
-	for _, clientCount := range []int{1, 3} {
-		requireRecoveryFromFivefoldOverload(t, clientCount, 8*time.Second)
-	}
-}
-
-// A burst is a steep growth too, until it ends.
-func TestSteadyBurstOfThreeSecondsIsNotRefused(t *testing.T) {
-	for _, clientCount := range []int{1, 16} {
 		runModel(t, func(t *testing.T, m *model) {
+			m.server.SetLimit(capacityShare * serverCapacity)
 			limiters := newLimiters(clientCount)
-			during := m.runOpenLoop(t.Context(), limiters, 4, burstDuration)
-			after := m.runOpenLoop(t.Context(), limiters, 0.2, 5*time.Second)
-			require.Zero(t, during.refusalCount+after.refusalCount, "%d clients", clientCount)
+			normal := m.runOpenLoop(t.Context(), limiters, 0.5*capacityShare, 10*time.Second)
+			m.runOpenLoop(t.Context(), limiters, 5*capacityShare, 20*time.Second)
+			m.runOpenLoop(t.Context(), limiters, 0.5*capacityShare, 4*time.Second)
+			after := m.runOpenLoop(t.Context(), limiters, 0.5*capacityShare, 2*time.Second)
+			require.Zero(t, after.refusalCount+after.errorCount)
+			require.Less(t, after.maxLatency, 2*normal.maxLatency, "%d clients", clientCount)
 		})
 	}
 }

@@ -36,9 +36,6 @@ type queueBound struct {
 	queueStartTime time.Time
 	// maxOpenCount is not used in phaseShedding.
 	maxOpenCount int
-	burstSteps   burstStepTracker
-	// growth is used only in phaseNormal.
-	growth growthMeter
 	// peaks is used only in phaseShedding.
 	peaks peakHistory
 	// These are the times of the latest answer, refusal and end of a wait.
@@ -51,8 +48,6 @@ type queueState struct {
 	delay, maxDelay time.Duration
 	// latency is that of the slowest window that is full.
 	latency time.Duration
-	// isWindowGrowing is window.isGrowing of the window in which the operation is about to wait.
-	isWindowGrowing bool
 }
 
 // recordWaiter precedes the wait of an operation that openCount includes, and makes all changes of phase.
@@ -62,21 +57,18 @@ func (b *queueBound) recordWaiter(now time.Time, queue queueState) (mustRefuseBa
 	if hasOverloadEnded {
 		b.phase = phaseNormal
 	}
-	var isSteep bool
 	switch b.phase {
 	case phaseNormal:
 		if hasOverloadEnded || (b.waitingCount == 0) {
-			b.queueStartTime, b.maxOpenCount, b.growth = now, 0, growthMeter{}
-			b.burstSteps.startBurst(now)
+			b.queueStartTime, b.maxOpenCount = now, 0
 		}
 		b.raiseBound(now, queue)
-		isSteep = b.checkGrowth(queue)
 	case phaseShedding:
 		b.probeIfStable(now, queue)
 		return false
 	case phaseProbing:
 	}
-	if (b.openCount <= b.maxOpenCount) && !isSteep {
+	if b.openCount <= b.maxOpenCount {
 		return false
 	}
 	b.phase, b.refusalTime, b.peaks = phaseShedding, now, peakHistory{}
@@ -98,15 +90,6 @@ func (b *queueBound) raiseBound(now time.Time, queue queueState) {
 	if (queue.delay < queue.maxDelay) || (now.Sub(b.queueStartTime) < growthDuration) {
 		b.maxOpenCount = max(b.maxOpenCount, b.openCount+b.openCount/boundSlackDivisor+1)
 	}
-}
-
-// checkGrowth reports whether the queue still grows steeply, although a burst or a stall would have ended.
-func (b *queueBound) checkGrowth(queue queueState) (isSteep bool) {
-	if (queue.delay < queue.maxDelay) || !b.burstSteps.hasPassed {
-		b.growth = growthMeter{peakOpenCount: max(b.growth.peakOpenCount, b.openCount)}
-		return false
-	}
-	return !queue.isWindowGrowing && b.growth.isSteep(b.openCount)
 }
 
 func (b *queueBound) probeIfStable(now time.Time, queue queueState) {

@@ -18,13 +18,6 @@ const (
 	// Each round trip adds one slot, and another for every waitersPerSlot waiting operations, up to initialLimit.
 	// So the windows of competing clients converge, and one that has fallen behind catches up.
 	waitersPerSlot = 16
-	// The slots for waiting operations raise the latency to maxLatencyFactor times its target at most. The long queues
-	// of an overload would otherwise hold 64 more steps of each client in the servers, and so delay its detection.
-	maxLatencyFactor = 3
-	// That never limits the increase to less than minCappedIncrease, which a window of a few slots needs to catch up.
-	minCappedIncrease = 2
-	// minGrowthShare distinguishes a window that catches up from one that has its share of a saturated server.
-	minGrowthShare = 0.25
 	// The base latency is the minimum over one to two baseLatencyPeriods. It starts at initialBaseLatency, which
 	// covers a satellite link. It never rises above maxBaseLatency, so a standing queue is not taken for the round
 	// trip.
@@ -52,8 +45,6 @@ type window struct {
 	minLatency, previousMinLatency time.Duration
 	periodStartTime                time.Time
 	latestLatency                  time.Duration
-	// isGrowing means that the latest answer asked for a limit that is higher by minGrowthShare.
-	isGrowing bool
 	// fastStartTime is the latest start of a step that was answered within its target.
 	fastStartTime time.Time
 	// congestionTime is that of the latest slow answer which no fast one had overtaken.
@@ -92,8 +83,7 @@ func (w *window) recordAnswer(startTime, now time.Time, startStepCount, byteCoun
 	baseLatency := w.updateBaseLatency(now, latency)
 	targetLatency := (baseLatency + targetDelay) * time.Duration(max(byteCount/sampleBytes, 1))
 	additiveIncrease := float64(min(1+w.waiters.length/waitersPerSlot, initialLimit))
-	limitAtTarget := float64(startStepCount) * float64(targetLatency) / float64(latency)
-	targetLimit := min(limitAtTarget+additiveIncrease, maxLatencyFactor*limitAtTarget+minCappedIncrease)
+	targetLimit := float64(startStepCount)*float64(targetLatency)/float64(latency) + additiveIncrease
 	if startTime.After(w.fastStartTime) {
 		if latency <= targetLatency {
 			w.fastStartTime = startTime
@@ -107,7 +97,6 @@ func (w *window) recordAnswer(startTime, now time.Time, startStepCount, byteCoun
 	if latency <= targetLatency {
 		change = max(change, 0)
 	}
-	w.isGrowing = change >= minGrowthShare
 	// Only a limit that is in use grows, so it also bounds the steps that start during a stall.
 	maxLimit := max(w.limit, initialLimit, float64(2*(w.stepCount+w.waiters.length)))
 	w.limit = min(max(w.limit+change, 1), maxLimit)

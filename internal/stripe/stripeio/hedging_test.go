@@ -71,19 +71,6 @@ func TestAvoidedServersAreUsedOnceTheOthersAreAsSlow(t *testing.T) {
 	})
 }
 
-// The server was marked during an overload, when the median was far above its later values.
-func TestAvoidedServerIsUsedOnceTheOthersSlowDownAfterAnOverload(t *testing.T) {
-	const nodeID = 1
-	tracker := newTracker(minWriteHedgeDelay)
-	tracker.latencies[0].median = 300 * time.Millisecond
-	tracker.setSlownessLocked(nodeID, maxSlowness, 0, time.Now())
-	tracker.latencies[0].median = 10 * time.Millisecond
-	tracker.considerServer(nodeID)
-	require.Equal(t, slow, tracker.getHealth(nodeID))
-	tracker.latencies[0].median = 40 * time.Millisecond
-	require.Equal(t, healthy, tracker.getHealth(nodeID))
-}
-
 func TestHedgingCutsRandomStallsWithinItsBudget(t *testing.T) {
 	runWithServers(t, func(f *fixture) {
 		const stallDuration = 200 * time.Millisecond

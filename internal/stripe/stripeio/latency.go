@@ -77,7 +77,7 @@ const (
 type slownessAverage struct {
 	value     float64
 	updatedAt time.Time
-	// median is that of sizeClass at updatedAt, or a later one of less than half.
+	// median is that of sizeClass at updatedAt.
 	median    time.Duration
 	sizeClass int
 }

@@ -165,11 +165,6 @@ func (t *tracker) considerServer(nodeID protocol.NodeID) float64 {
 	defer t.mutex.Unlock()
 	average := t.slownessByNodeID[nodeID]
 	average.value *= slownessDecayFactor
-	median := t.getMedianLocked(average.sizeClass)
-	// After an overload, the others must not have to become that slow again before the server is used.
-	if 2*median < average.median {
-		average.median = median
-	}
 	t.slownessByNodeID[nodeID] = average
 	return t.getSlownessLocked(nodeID, time.Now())
 }
