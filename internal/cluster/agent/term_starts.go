@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -32,8 +33,8 @@ type savedTermStarts struct {
 	isTransferred bool
 	// isDurable is false until this process has written the present content.
 	isDurable bool
-	// failedSave is nil, or the latest save that has failed and has not been repeated.
-	failedSave *protocol.TermStartFile
+	// failedSaveBytes is the size of the largest failed save, until a save of that size succeeds.
+	failedSaveBytes int
 }
 
 // useTermStarts calls use with the term starts of a genesis, and with the mutex held.
@@ -88,48 +89,58 @@ func (a *Agent) mergeTermStarts(
 			saved.isTransferred = saved.isTransferred || isCompleted
 			return nil
 		}
-		// Reads wait for this save after a failover, so a full disk must not fail it.
-		file := &protocol.TermStartFile{
-			GenesisId: genesisID, Shards: slices.Concat(merged.ListPages(0)...), IsComplete: isComplete,
-		}
-		err := a.saveFileWith(a.replaceTermStartFile, termStartsFileName, file)
-		if err == nil {
-			saved.shards = merged
-			saved.isComplete = isComplete
-			saved.isTransferred = saved.isTransferred || isCompleted
-		}
-		if (err == nil) && !saved.isDurable {
-			err = a.invalidateRevision3TermStarts()
-		}
-		saved.isDurable = err == nil
-		if err != nil {
-			saved.failedSave = file
-		}
+		err := a.writeTermStartFile(saved, merged, isComplete, 0)
+		saved.isTransferred = saved.isTransferred || (isCompleted && (err == nil))
 		return err
 	})
 }
 
-func (a *Agent) replaceTermStartFile(fileSystem vfs.FS, path string, contents []byte) error {
+// writeTermStartFile replaces the content of saved and of the file, which it pads to at least minBytes.
+func (a *Agent) writeTermStartFile(
+	saved *savedTermStarts, shards witness.TermStartSet, isComplete bool, minBytes int,
+) error {
 	headroomBytes := minSpareBytes
 	if view := a.options.Router.View(); view != nil {
 		headroomBytes = max(headroomBytes, spareBytesPerShard*int(view.Settings().GetShardCount()))
 	}
-	return filesystem.ReplaceFileFromSpare(fileSystem, path, contents, headroomBytes)
+	sizeBytes := max(minBytes, 1)
+	// Reads wait for this save after a failover, so a full disk must not fail it.
+	replaceFile := func(fileSystem vfs.FS, path string, contents []byte) error {
+		sizeBytes = max(sizeBytes, len(contents))
+		contents = append(contents, bytes.Repeat([]byte{' '}, sizeBytes-len(contents))...)
+		return filesystem.ReplaceFileFromSpare(fileSystem, path, contents, headroomBytes)
+	}
+	err := a.saveFileWith(replaceFile, termStartsFileName, &protocol.TermStartFile{
+		GenesisId: saved.genesisID, Shards: slices.Concat(shards.ListPages(0)...), IsComplete: isComplete,
+	})
+	if err == nil {
+		saved.shards = shards
+		saved.isComplete = isComplete
+	}
+	if (err == nil) && !saved.isDurable {
+		err = a.invalidateRevision3TermStarts()
+	}
+	saved.isDurable = err == nil
+	if err != nil {
+		saved.failedSaveBytes = max(saved.failedSaveBytes, sizeBytes)
+	} else if sizeBytes >= saved.failedSaveBytes {
+		saved.failedSaveBytes = 0
+	}
+	return err
 }
 
-// checkTermStartFile repeats the latest failed save. Less content could fit, and would hide the failure.
+// checkTermStartFile writes the file again with the size of a failed save. Less could fit, and would hide the failure.
 func (a *Agent) checkTermStartFile() error {
 	a.termStartsMutex.Lock()
 	saved := a.termStarts
-	var failedSave *protocol.TermStartFile
-	if saved != nil {
-		failedSave, saved.failedSave = saved.failedSave, nil
-	}
+	hasFailedSave := (saved != nil) && (saved.failedSaveBytes > 0)
 	a.termStartsMutex.Unlock()
-	if failedSave == nil {
+	if !hasFailedSave {
 		return nil
 	}
-	return a.mergeTermStarts(a.ctx, failedSave.GenesisId, failedSave.Shards, false)
+	return a.useTermStarts(a.ctx, saved.genesisID, func(saved *savedTermStarts) error {
+		return a.writeTermStartFile(saved, saved.shards, saved.isComplete, saved.failedSaveBytes)
+	})
 }
 
 // handleMergeTermStarts durably adds the request's term starts, if it has any, and otherwise returns the saved ones.
