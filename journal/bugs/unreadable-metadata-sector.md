@@ -23,7 +23,7 @@ The argument assumed that every peer has the rows, which [a learner does not](dr
 ## Cost
 
 That of a salvage. Below revision 3 the server stops at each read of the sector, without a salvage. A sole voter keeps running, and
-fails the reads of that block. A bad sector in the log or the manifest is not handled.
+fails the reads of that block. A bad sector in the log or the manifest has [its own fix](unreadable-sector-stops-start.md).
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -118,41 +119,188 @@ func TestUnreadableCachedMapIsNotReplacedByMapOfOtherGenesis(t *testing.T) {
 	})
 }
 
-func TestUnreadableWitnessIsKeptAndNamesRemedy(t *testing.T) {
+// callAsNode makes one call with a node's credentials.
+func (f *fixture) callAsNode(node *simcluster.Node, method protocol.Method, message, response rpc.Message) error {
+	clientConfig := f.NewClientConfig("other-node")
+	clientConfig.AccessKey = protocol.NodeKeyID
+	clientConfig.SecretKey = node.Config.NodeSecrets[0]
+	router, err := config.Client(clientConfig).NewRouter(nil)
+	require.NoError(f.t, err)
+	defer router.Close()
+	request := rpc.Request{Method: method, Message: message, Response: response}
+	_, err = router.Pool().Call(f.newContext(5*time.Second), node.Config.Address, request)
+	return err
+}
+
+func TestNodeWithUnreadableWitnessFileReportsNoLowerCount(t *testing.T) {
+	for name, isTransient := range map[string]bool{"transient": true, "permanent": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				const path = simcluster.DataDirectory + "/agent/witness"
+				f.putObjects()
+				time.Sleep(5 * time.Second)
+				node := f.GetNode("storage-1")
+				request := &protocol.GetWitnessRequest{StoreId: f.refreshView().NodeByName("metadata-1").StoreId}
+				readCount := func() (uint64, error) {
+					var response protocol.GetWitnessResponse
+					err := f.callAsNode(node, protocol.Method_GET_WITNESS, request, &response)
+					return response.Count, err
+				}
+				powerOffNodes(f.listMetadataNodes())
+				expectedCount, err := readCount()
+				require.NoError(t, err)
+				require.NotZero(t, expectedCount)
+				require.NoError(t, node.Shutdown())
+				contents, err := filesystem.ReadFile(node.GetFileSystem(), path)
+				require.NoError(t, err)
+				require.NoError(t, node.GetFileSystem().DamageSector(path, 0))
+				f.startNodes(node)
+				time.Sleep(10 * time.Second)
+				_, err = readCount()
+				require.ErrorContains(t, err, "cannot read the sync counts")
+
+				if isTransient {
+					require.NoError(t, filesystem.ReplaceFile(node.GetFileSystem(), path, contents))
+				} else {
+					f.startNodes(f.listMetadataNodes()...)
+				}
+				time.Sleep(20 * time.Second)
+				count, err := readCount()
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, count, expectedCount)
+				_, err = filesystem.ReadFile(node.GetFileSystem(), path)
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func TestUnreadableBallotIsReplacedOnlyOnceItIsClosed(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		const path = simcluster.DataDirectory + "/agent/witness"
-		node := f.GetNode("storage-1")
-		require.NoError(t, node.Shutdown())
-		require.NoError(t, node.GetFileSystem().DamageSector(path, 0))
-		for range 2 {
-			require.ErrorContains(t, node.Start(), "remove the file")
+		time.Sleep(10 * time.Second)
+		view := f.refreshView()
+		members := f.listWitnessNodes()
+		request := &protocol.BallotRequest{GenesisId: view.GenesisID(), MapEpoch: view.Epoch(), Ballot: 7}
+		var response protocol.BallotResponse
+		for _, member := range members {
+			require.NoError(t, f.callAsNode(member, protocol.Method_PREPARE_BALLOT, request, &response))
 		}
-		require.NoError(t, node.GetFileSystem().Remove(path))
+		node := members[0]
+		require.NoError(t, node.Shutdown())
+		require.NoError(t, node.GetFileSystem().DamageSector(simcluster.DataDirectory+"/agent/ballot", 0))
+		require.ErrorContains(t, node.Start(), "open ballot")
+
+		// The control group closes the ballot with a higher one.
+		time.Sleep(30 * time.Second)
+		f.startNodes(node)
+		request.MapEpoch = f.refreshView().Epoch()
+		require.NoError(t, f.callAsNode(node, protocol.Method_PREPARE_BALLOT, request, &response))
+		require.GreaterOrEqual(t, response.ConflictingBallot, request.Ballot)
+
+		require.NoError(t, node.Shutdown())
+		require.NoError(t, node.GetFileSystem().DamageSector(cachedMapPath, 0))
 		f.startNodes(node)
 		f.WaitUntilReady()
 	})
 }
 
-func TestUnreadableStoreIsKeptAndNamesRemedy(t *testing.T) {
-	for name, pathPart := range map[string]string{"log": "/raft/log/", "manifest": "/MANIFEST-"} {
-		t.Run(name, func(t *testing.T) {
+func TestUnreadableTermStartsAreTransferredAgain(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		const path = simcluster.DataDirectory + "/agent/term-starts"
+		time.Sleep(10 * time.Second)
+		request := &protocol.TermStarts{GenesisId: f.refreshView().GenesisID()}
+		node := f.listWitnessNodes()[0]
+		powerOffNodes(f.listMetadataNodes())
+		require.NoError(t, node.Shutdown())
+		require.NoError(t, node.GetFileSystem().DamageSector(path, 0))
+		f.startNodes(node)
+		time.Sleep(time.Second)
+		var response protocol.SavedTermStarts
+		require.NoError(t, f.callAsNode(node, protocol.Method_MERGE_TERM_STARTS, request, &response))
+		require.True(t, response.IsIncomplete)
+
+		f.startNodes(f.listMetadataNodes()...)
+		time.Sleep(30 * time.Second)
+		response.Reset()
+		require.NoError(t, f.callAsNode(node, protocol.Method_MERGE_TERM_STARTS, request, &response))
+		require.False(t, response.IsIncomplete)
+	})
+}
+
+// damageFiles makes the first sector of each file in directory unreadable, if its name has prefix.
+func damageFiles(t *testing.T, node *simcluster.Node, directory, prefix string) {
+	directory = simcluster.DataDirectory + directory
+	names, err := node.GetFileSystem().List(directory)
+	require.NoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		require.NoError(t, node.GetFileSystem().DamageSector(directory+name, 0))
+	}
+}
+
+func TestMetadataServerReplacesUnreadableAgentFiles(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		node := f.listMetadataNodes()[0]
+		for _, name := range []string{"witness", "cluster-map"} {
+			time.Sleep(10 * time.Second)
+			require.NoError(t, node.Shutdown())
+			damageFiles(t, node, "/agent/", name)
+			f.startNodes(node)
+			f.WaitUntilReady()
+		}
+		require.False(t, hasQuarantine(node))
+		f.requireContents()
+	})
+}
+
+func TestUnreadableStoreIsReplacedOnlyIfNoGroupNeedsIt(t *testing.T) {
+	for _, path := range []string{"raft/log/", "raft/state/MANIFEST-", "raft/store.json", "membership.json"} {
+		t.Run(path, func(t *testing.T) {
 			runSimulation(t, nil, func(t *testing.T, f *fixture) {
 				f.putObjects()
-				node := f.listMetadataNodes()[0]
+				nodes := f.listMetadataNodes()
+				node := nodes[0]
 				require.NoError(t, node.Shutdown())
-				err := startWithReadErrors(node, pathPart)
-				require.ErrorIs(t, err, syscall.EIO)
+				nodes[1].Kill()
+				directory, prefix := filepath.Split("/store/" + path)
+				damageFiles(t, node, directory, prefix)
+				require.ErrorContains(t, node.Start(), "it may have the last copy of shard")
 				require.False(t, hasQuarantine(node))
 
-				paths := regexp.MustCompile(`rename (\S+) to (\S+)`).FindStringSubmatch(err.Error())
-				require.Len(t, paths, 3)
-				require.NoError(t, node.GetFileSystem().Rename(paths[1], paths[2]))
-				f.startNodes(node)
+				f.startNodes(nodes[1], node)
 				f.WaitUntilReady()
+				require.True(t, hasQuarantine(node))
 				f.requireContents()
 			})
 		})
 	}
+}
+
+func TestStoreOnFailedDeviceIsKeptAndNamesRemedy(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		node := f.listMetadataNodes()[0]
+		require.NoError(t, node.Shutdown())
+		node.GetFileSystem().SetFaultHook(func(_ filesystem.Operation, path string) error {
+			if strings.Contains(path, "/raft/log/") || strings.Contains(path, "/probe") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		err := node.Start()
+		node.GetFileSystem().SetFaultHook(nil)
+		require.ErrorIs(t, err, syscall.EIO)
+		require.False(t, hasQuarantine(node))
+
+		paths := regexp.MustCompile(`rename (\S+) to (\S+)`).FindStringSubmatch(err.Error())
+		require.Len(t, paths, 3)
+		require.NoError(t, node.GetFileSystem().Rename(paths[1], paths[2]))
+		f.startNodes(node)
+		f.WaitUntilReady()
+		f.requireContents()
+	})
 }
 
 func TestStorageServerStartsWithReadOnlyDataDirectory(t *testing.T) {
@@ -193,18 +341,9 @@ func TestReadOnlyWitnessReportsNoSyncCount(t *testing.T) {
 		node.Kill()
 		node.GetFileSystem().SetFaultHook(refuseWrites)
 		f.startNodes(node)
-		clientConfig := f.NewClientConfig("other-node")
-		clientConfig.AccessKey = protocol.NodeKeyID
-		clientConfig.SecretKey = node.Config.NodeSecrets[0]
-		router, err := config.Client(clientConfig).NewRouter(nil)
-		require.NoError(t, err)
-		defer router.Close()
 		queryWitness := func(storeID uint64) error {
-			_, err := router.Pool().Call(f.newContext(5*time.Second), "storage-1:7400", rpc.Request{
-				Method: protocol.Method_GET_WITNESS, Message: &protocol.GetWitnessRequest{StoreId: storeID},
-				Response: new(protocol.GetWitnessResponse),
-			})
-			return err
+			request := &protocol.GetWitnessRequest{StoreId: storeID}
+			return f.callAsNode(node, protocol.Method_GET_WITNESS, request, new(protocol.GetWitnessResponse))
 		}
 		time.Sleep(5 * time.Second)
 		require.NoError(t, queryWitness(0))

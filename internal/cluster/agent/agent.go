@@ -102,6 +102,8 @@ type Agent struct {
 	durableEpoch atomic.Uint64
 	// isReadOnly is Options.IsReadOnly until saveWitness succeeds.
 	isReadOnly atomic.Bool
+	// lacksHeardCounts is set from a start with an unreadable witness file until restoreHeardCounts succeeds.
+	lacksHeardCounts atomic.Bool
 
 	// termStartsMutex guards termStarts, which is nil until its first use, and the files of the term starts.
 	termStartsMutex sync.Mutex
@@ -124,10 +126,7 @@ func Open(options Options) (*Agent, error) {
 		options.FS, options.FS.PathJoin(options.Directory, countFileName), a.isStoreListed,
 	)
 	a.isReadOnly.Store(options.IsReadOnly)
-	err := a.loadBallotState()
-	if err == nil {
-		err = a.loadState()
-	}
+	err := a.loadState()
 	if err != nil {
 		return nil, err
 	}
@@ -168,6 +167,10 @@ func (a *Agent) handleGetWitness(
 	if (request.StoreId != 0) && a.isReadOnly.Load() {
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"the data_directory of node %q is read-only, so its sync counts may be stale", a.options.NodeName)
+	}
+	if (request.StoreId != 0) && a.lacksHeardCounts.Load() {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"node %q cannot read the sync counts in its witness file", a.options.NodeName)
 	}
 	if request.LeaseStoreId != 0 {
 		a.activeStores.recordRequest(&protocol.StoreCount{StoreId: request.LeaseStoreId})
@@ -225,58 +228,38 @@ func (a *Agent) loadState() error {
 	if (err != nil) && !errors.Is(err, syscall.EROFS) {
 		return err
 	}
-	counts := new(protocol.HeartbeatResponse)
-	hasCounts, err := a.loadFile(witnessFileName, counts)
-	if err != nil {
-		return err
-	}
-	if hasCounts {
-		a.heardCounts.record(counts.SyncCounts)
-		_, a.savedWitnessRevision = a.heardCounts.listCounts()
-	}
-	clusterMap, err := a.loadMap()
-	if errors.Is(err, syscall.EIO) && hasCounts && a.fetchSupersedingMap() {
-		a.options.Logger.Warn("replacing the unreadable cluster-map file with the control group's map")
-		err = a.saveMap()
-	}
-	if err != nil {
-		return err
+	ballotErr := a.loadBallotState()
+	hasCounts, countsErr := a.loadHeardCounts()
+	_, a.savedWitnessRevision = a.heardCounts.listCounts()
+	clusterMap, mapErr := a.loadMap()
+	for _, err := range []error{ballotErr, countsErr, mapErr} {
+		if (err != nil) && !isUnreadable(err) {
+			return err
+		}
 	}
 	if clusterMap != nil {
 		a.savedEpoch = clusterMap.Epoch
 		a.durableEpoch.Store(clusterMap.Epoch)
 		a.options.Router.Install(clusterMap)
 	}
-	if hasCounts {
+	// One of these two files must prove the cluster ID.
+	readErr := cmp.Or(ballotErr, mapErr, countsErr)
+	if (readErr != nil) && !hasCounts && (clusterMap == nil) {
+		return readErr
+	}
+	if (ballotErr != nil) || (mapErr != nil) {
+		err = a.replaceUnreadableFiles(ballotErr != nil)
+		if err != nil {
+			return describeFailedReplacement(readErr, err)
+		}
+		a.options.Logger.Warn("replaced an unreadable state file with the cluster's state")
+	}
+	a.lacksHeardCounts.Store(countsErr != nil)
+	if hasCounts || (countsErr != nil) {
 		return nil
 	}
 	// This marks the directory with the cluster ID before any map or data is stored in it.
 	return a.saveFile(witnessFileName, new(protocol.HeartbeatResponse))
-}
-
-// fetchSupersedingMap reports whether it has installed a map that includes every change in the saved one.
-func (a *Agent) fetchSupersedingMap() bool {
-	// The control group may not have the map that a ballot has decided.
-	if a.ballotState.Load() != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), mapFetchTimeout)
-	defer cancel()
-	view, err := a.options.Router.RefreshConfirmed(ctx)
-	if err != nil {
-		return false
-	}
-	node := view.NodeByName(a.options.NodeName)
-	if (node == nil) || (node.Role == protocol.Role_ROLE_METADATA) {
-		return false
-	}
-	// A cluster that has formed again may have the same node names, but has none of the witnessed stores.
-	for _, server := range view.ListServers() {
-		if a.heardCounts.getCount(server.StoreId) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func (a *Agent) saveMap() error {
@@ -295,7 +278,10 @@ func (a *Agent) saveMap() error {
 }
 
 func (a *Agent) saveWitness() error {
-	err := a.restoreLostDirectory()
+	err := a.restoreHeardCounts()
+	if err == nil {
+		err = a.restoreLostDirectory()
+	}
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (a *Agent) loadTermStarts(genesisID uint64) (*savedTermStarts, error) {
 		return saved, nil
 	}
 	file := new(protocol.TermStartFile)
-	isIntact, err := a.loadFile(termStartsFileName, file)
+	isIntact, err := a.loadReplaceableFile(termStartsFileName, file)
 	isValid := isIntact && (file.GenesisId == genesisID)
 	if isValid {
 		saved.shards.Merge(file.Shards...)

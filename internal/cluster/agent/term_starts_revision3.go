@@ -29,7 +29,7 @@ func (a *Agent) listShardTermStartFiles() ([]string, error) {
 // corrupt. The returned index has genesis ID 0 if the files alone may lack a start for another reason.
 func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) (*protocol.TermStartIndex, error) {
 	index := new(protocol.TermStartIndex)
-	_, err := a.loadFile(termStartIndexFileName, index)
+	_, err := a.loadReplaceableFile(termStartIndexFileName, index)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) (*protocol.Ter
 	}
 	for _, name := range names {
 		shard := new(protocol.TermStarts)
-		isIntact, err := a.loadFile(name, shard)
+		isIntact, err := a.loadReplaceableFile(name, shard)
 		if err != nil {
 			return nil, err
 		}

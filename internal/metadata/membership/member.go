@@ -85,7 +85,7 @@ func Open(options Options) (*Member, error) {
 	m := &Member{options: options, refusalLog: rate.Sometimes{Interval: waitLogInterval}}
 	m.missingServerLog.Interval = waitLogInterval
 	m.gate.interrupted = make(chan struct{}, 1)
-	err := m.openStore()
+	err := m.openReadableStore()
 	if m.isSalvageable(err) {
 		err = m.salvageStore(err)
 	}

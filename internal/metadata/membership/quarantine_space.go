@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -68,13 +69,27 @@ func (m *Member) checkQuarantineIsRedundant(ctx context.Context, name string) er
 	if (record.GetMap() == nil) || m.options.Router.View().IsForeign(record.Map) {
 		return errors.New("it has no map of this cluster")
 	}
+	view, err := m.confirmLeaders(ctx)
+	if err != nil {
+		return err
+	}
+	for _, group := range view.Groups() {
+		if group.HasUnconfirmedRecovery() || (group.GetRecovery().GetEpoch() > record.Map.Epoch) {
+			return newLostCommitsError(group.Id)
+		}
+	}
+	return nil
+}
+
+// confirmLeaders makes a linearizable read of each group, and returns the control group's map.
+func (m *Member) confirmLeaders(ctx context.Context) (*clustermap.View, error) {
 	for _, group := range m.options.Router.View().Groups() {
 		if group.Id == protocol.ControlGroupID {
 			continue
 		}
 		err := m.confirmShardLeader(ctx, group.Id)
 		if err != nil {
-			return fmt.Errorf("it may have the last copy of shard %d: %w", group.Id, err)
+			return nil, fmt.Errorf("it may have the last copy of shard %d: %w", group.Id, err)
 		}
 	}
 	// This read confirms the control leader. It comes last, so it shows each recovery that has produced a shard's.
@@ -82,14 +97,9 @@ func (m *Member) checkQuarantineIsRedundant(ctx context.Context, name string) er
 	defer cancel()
 	view, err := m.options.Router.Refresh(ctx)
 	if err != nil {
-		return fmt.Errorf("it may have the last copy of the cluster map: %w", err)
+		return nil, fmt.Errorf("it may have the last copy of the cluster map: %w", err)
 	}
-	for _, group := range view.Groups() {
-		if group.HasUnconfirmedRecovery() || (group.GetRecovery().GetEpoch() > record.Map.Epoch) {
-			return fmt.Errorf("it may have commits of group %d that a recovery has lost", group.Id)
-		}
-	}
-	return nil
+	return view, nil
 }
 
 // confirmShardLeader makes a linearizable read of a shard.

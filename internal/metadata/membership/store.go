@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -109,17 +108,6 @@ func (m *Member) listQuarantines() ([]string, error) {
 
 func generateQuarantineName() string {
 	return fmt.Sprintf("%s-%016x", quarantineDirectoryName, rand.Uint64())
-}
-
-// addReadErrorRemedy explains an EIO that stops the server. It causes no quarantine, because it may be transient
-// and affect all servers.
-func (m *Member) addReadErrorRemedy(err error) error {
-	if !errors.Is(err, syscall.EIO) || m.isSalvageable(err) || isUnusable(err) {
-		return err
-	}
-	return fmt.Errorf("%w; the metadata store is kept, because the error may be transient. If it persists, and "+
-		"every metadata group has a leader, replace the disk or rename %s to %s and restart the server",
-		err, m.joinPath(storeDirectoryName), m.joinPath(generateQuarantineName()))
 }
 
 // renameEarlierQuarantine frees quarantineDirectoryName. The store there may have the last copy of a commit.

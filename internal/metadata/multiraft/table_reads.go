@@ -14,9 +14,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// confirmingReadCount is the number of times that an EIO must repeat to count as a bad sector.
-const confirmingReadCount = 2
-
 // ErrUnreadableTable marks a bad sector in a table, which ScheduleSalvage removes. It is no ErrCorrupt: the data may
 // be intact, so it does not justify a quarantine.
 var ErrUnreadableTable = errors.New("a table has an unreadable sector")
@@ -55,28 +52,23 @@ func (f tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) 
 
 // ReadAt returns ErrUnreadableTable only if each repetition fails after a synced write. An outage of the whole
 // device, which may affect all servers at once, must not make them discard their replicas.
-func (f tableFile) ReadAt(data []byte, offset int64) (int, error) {
+func (f tableFile) ReadAt(data []byte, offset int64) (count int, _ error) {
 	defer f.host.databaseMonitor.BeginRead().Add(-1)
-	for repeatCount := 0; ; repeatCount++ {
-		count, err := f.File.ReadAt(data, offset)
-		if !errors.Is(err, syscall.EIO) {
-			return count, err
-		}
-		if repeatCount == confirmingReadCount {
-			return count, f.host.reportBadSector(err)
-		}
-		probeErr := f.host.writeProbeFile()
-		if probeErr != nil {
-			return count, errors.Join(err, probeErr)
-		}
+	read := func() (err error) {
+		count, err = f.File.ReadAt(data, offset)
+		return err
 	}
+	isBadSector, err := filesystem.DetectBadSector(read, f.host.writeProbeFile)
+	if isBadSector {
+		return count, f.host.reportBadSector(err)
+	}
+	return count, err
 }
 
 // writeProbeFile returns nil if the device completes a synced write. Open removes a file that a crash has left.
 func (h *Host) writeProbeFile() error {
 	path := h.options.FS.PathJoin(h.getPath(snapshotDirectoryName), fmt.Sprintf("probe-%016x", newRandomID()))
-	err := filesystem.ReplaceFile(h.options.FS, path, []byte{0})
-	return errors.Join(err, h.options.FS.RemoveAll(path))
+	return filesystem.WriteProbeFile(h.options.FS, path)
 }
 
 // reportBadSector stops the host if peers can restore all of its replicas. A sole voter serves its other rows.

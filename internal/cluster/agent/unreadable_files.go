@@ -1,0 +1,108 @@
+package agent
+
+// An EIO may be transient, and affect many nodes at once. So a node replaces an unreadable file only with what the
+// running cluster has in its place. See journal/bugs/unreadable-sector-stops-start.md.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const probeFileName = "probe"
+
+func isUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
+
+// replaceUnreadableFiles saves a map with every change in the saved one, and replaces the ballot if isBallotUnreadable.
+func (a *Agent) replaceUnreadableFiles(isBallotUnreadable bool) error {
+	hasMap := a.options.Router.View() != nil
+	ctx, cancel := context.WithTimeout(context.Background(), mapFetchTimeout)
+	defer cancel()
+	view, err := a.options.Router.RefreshConfirmed(ctx)
+	if err != nil {
+		return err
+	}
+	// A router with a map ignores those of another genesis.
+	if !hasMap && !a.isOwnCluster(view) {
+		return errors.New("the control group's map lacks this node, or lists no store of the witness file")
+	}
+	var ballot uint64
+	// The control group may not have the map that a ballot has decided.
+	if isBallotUnreadable || (a.ballotState.Load() != nil) {
+		ballot, err = a.witnessClient.FetchClosedBallot(context.Background())
+		if err != nil {
+			return err
+		}
+	}
+	err = a.saveMap()
+	if (err != nil) || !isBallotUnreadable {
+		return err
+	}
+	state := &protocol.BallotState{
+		GenesisId: view.GenesisID(), PromisedBallot: ballot, AcceptedBallot: ballot, DecidedBallot: ballot,
+	}
+	a.ballotState.Store(state)
+	return a.saveFile(ballotFileName, state)
+}
+
+// isOwnCluster is false for a cluster that has formed again. It may have the same node names, but has none of the
+// witnessed stores.
+func (a *Agent) isOwnCluster(view *clustermap.View) bool {
+	isWitnessed := func(server *protocol.Node) bool { return a.heardCounts.getCount(server.StoreId) > 0 }
+	return (view.NodeByName(a.options.NodeName) != nil) && slices.ContainsFunc(view.ListServers(), isWitnessed)
+}
+
+// loadHeardCounts reports whether it has merged the counts of an intact witness file.
+func (a *Agent) loadHeardCounts() (bool, error) {
+	counts := new(protocol.HeartbeatResponse)
+	hasCounts, err := a.loadFile(witnessFileName, counts)
+	if hasCounts {
+		a.heardCounts.record(counts.SyncCounts)
+	}
+	return hasCounts, err
+}
+
+// restoreHeardCounts clears lacksHeardCounts once the witness file is readable, or a heartbeat has brought counts.
+func (a *Agent) restoreHeardCounts() error {
+	if !a.lacksHeardCounts.Load() {
+		return nil
+	}
+	_, err := a.loadHeardCounts()
+	_, revision := a.heardCounts.listCounts()
+	if (err != nil) && (revision == 0) {
+		return err
+	}
+	a.lacksHeardCounts.Store(false)
+	return nil
+}
+
+// loadReplaceableFile is loadFile, but takes a bad sector for corruption. The caller must record the loss.
+// It requires termStartsMutex, which serializes the probes.
+func (a *Agent) loadReplaceableFile(name string, message rpc.Message) (isIntact bool, _ error) {
+	isBadSector, err := filesystem.DetectBadSector(
+		func() (err error) {
+			isIntact, err = a.loadFile(name, message)
+			return err
+		},
+		func() error {
+			return filesystem.WriteProbeFile(a.options.FS, a.options.FS.PathJoin(a.options.Directory, probeFileName))
+		},
+	)
+	if isBadSector {
+		a.options.Logger.Warn("discarding a state file with an unreadable sector", "name", name)
+		return false, nil
+	}
+	return isIntact, err
+}
+
+// describeFailedReplacement does not wrap cause, which must not change how the node classifies readErr.
+func describeFailedReplacement(readErr, cause error) error {
+	return fmt.Errorf("%w. The cluster cannot replace it now: %s", readErr, cause.Error())
+}
