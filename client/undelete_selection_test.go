@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -336,5 +337,27 @@ func TestUndeletedRunOutlastsTheVersionsThatItWasRestoredFrom(t *testing.T) {
 			f.requireDownload("run", files)
 			f.deletePrefix(bucket, "run")
 		}
+	})
+}
+
+func TestUndeletePrefixReadsManifestsConcurrently(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		const runCount = 300
+		const roundTripTime = 40 * time.Millisecond
+		f.setRetention(time.Hour)
+		files := newRunFiles("a", "first", "b", "second", "c", "third")
+		for index := range runCount {
+			f.publishFiles(bucket, fmt.Sprint("runs/", index), files)
+		}
+		_, err := f.store.DeletePrefix(f.ctx, bucket, "runs", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.SetDelay("client", node.Config.Name, roundTripTime)
+		}
+		startTime := time.Now()
+		restored, err := f.store.UndeletePrefix(f.ctx, bucket, "runs", client.UndeletePrefixOptions{})
+		require.NoError(t, err)
+		require.Equal(t, runCount*(len(files)+1), restored.ObjectCount)
+		require.Less(t, int(time.Since(startTime)/roundTripTime), runCount/3)
 	})
 }

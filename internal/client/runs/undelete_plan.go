@@ -78,7 +78,7 @@ func (r *prefixRestoration) planRestorations(ctx context.Context, emit func(*key
 		return err
 	}
 	var plan *keyRestoration
-	for entry, err := range entries {
+	for entry, err := range r.readAhead(ctx, entries, manifests) {
 		if err != nil {
 			return err
 		}

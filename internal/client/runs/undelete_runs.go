@@ -19,6 +19,8 @@ import (
 type manifestIndex struct {
 	// unread holds the selected or else the newest version of each manifest, by the prefix of its run.
 	unread map[string]objectio.VersionEntry
+	// fetches holds those that readAhead has taken from unread, until openRuns uses them.
+	fetches map[string]manifestFetch
 	// currentKeys is sorted.
 	currentKeys []string
 }
@@ -26,7 +28,7 @@ type manifestIndex struct {
 func (r *prefixRestoration) findManifests(
 	ctx context.Context, entries iter.Seq2[objectio.VersionEntry, error],
 ) (manifestIndex, error) {
-	manifests := manifestIndex{unread: map[string]objectio.VersionEntry{}}
+	manifests := manifestIndex{unread: map[string]objectio.VersionEntry{}, fetches: map[string]manifestFetch{}}
 	if r.options.ManifestVersionID != 0 {
 		run, err := r.client.readManifestVersion(ctx, r.bucket, r.prefix+ManifestName, r.options.ManifestVersionID)
 		if err != nil {
@@ -106,23 +108,31 @@ func (r *prefixRestoration) openEnclosingRuns(ctx context.Context, skipsDenied b
 }
 
 // openRuns appends to runs the further ones that contain key, outermost first.
-// It removes the manifests that it has read from manifests.unread.
+// It removes the manifests that it has read from manifests.fetches.
 func (r *prefixRestoration) openRuns(
 	ctx context.Context, runs []plannedRun, manifests manifestIndex, key string,
 ) ([]plannedRun, error) {
 	for prefix := range runfence.ListDirectories(key) {
-		manifest, isUnread := manifests.unread[prefix]
+		fetch, isUnread := manifests.fetches[prefix]
 		if !isUnread {
 			continue
 		}
-		delete(manifests.unread, prefix)
-		manifest, err := r.refreshManifest(ctx, manifest)
-		if err == nil {
-			manifest, err = r.selectListedManifest(ctx, manifest, runs)
+		delete(manifests.fetches, prefix)
+		refreshed, err := fetch.refresh()
+		if err != nil {
+			return nil, err
 		}
-		if err == nil {
-			runs, err = r.openRun(ctx, runs, manifest, manifests.currentKeys)
+		manifest, err := r.selectListedManifest(ctx, refreshed, runs)
+		if err != nil {
+			return nil, err
 		}
+		readManifest := fetch.readRefreshed
+		if manifest.VersionID != refreshed.VersionID {
+			readManifest = func() (RunInfo, error) {
+				return r.client.readManifestVersion(ctx, r.bucket, manifest.Key, manifest.VersionID)
+			}
+		}
+		runs, err = r.openRun(ctx, runs, manifest, readManifest, manifests.currentKeys)
 		if err != nil {
 			return nil, err
 		}
@@ -158,7 +168,8 @@ func (r *prefixRestoration) selectListedManifest(
 // openRun appends the run of manifest to runs, which enclose it, unless that version is an ordinary file or belongs
 // to an earlier run.
 func (r *prefixRestoration) openRun(
-	ctx context.Context, runs []plannedRun, manifest objectio.VersionEntry, currentKeys []string,
+	ctx context.Context, runs []plannedRun, manifest objectio.VersionEntry, readManifest func() (RunInfo, error),
+	currentKeys []string,
 ) ([]plannedRun, error) {
 	isSelected := r.isSelectedManifest(manifest.Key)
 	plan := newKeyRestoration(manifest.Key, runs)
@@ -168,7 +179,7 @@ func (r *prefixRestoration) openRun(
 	if !isAccepted && (!isOutermost || (len(plan.requirements) > 0)) {
 		return runs, nil
 	}
-	run, err := r.client.readManifestVersion(ctx, r.bucket, manifest.Key, manifest.VersionID)
+	run, err := readManifest()
 	switch {
 	case errors.Is(err, objectio.ErrInvalidManifest):
 		// Other programs write files of that name too.
