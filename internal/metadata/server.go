@@ -228,6 +228,7 @@ func (s *Server) run() error {
 	s.repair = repair.Start(repair.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetShard: s.shards.getMachine,
 		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
+		ProposeSkippedTick: func(shardID protocol.ShardID) { s.ticker.proposeSkippedTick(s.shards[shardID]) },
 	})
 	defer s.repair.Close()
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -35,5 +37,35 @@ func TestIdleShardsTickRarelyAndLoseNoTime(t *testing.T) {
 		require.Zero(t, f.sumMetric(deletedMetric))
 		time.Sleep(time.Minute)
 		require.Positive(t, f.sumMetric(deletedMetric))
+	})
+}
+
+// A drain makes repair propose a fence in every shard.
+func TestIdleShardsLoseNoTimeToRepairCommands(t *testing.T) {
+	const shardCount = 256
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 1
+		options.Settings.ReplicaCount = 1
+		options.Settings.ShardCount = shardCount
+		options.StorageCount = 7
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		startTime := time.Now()
+		readMeanLag := func() (lag time.Duration) {
+			for shardID := range protocol.ShardID(shardCount) {
+				var response protocol.ReadBackupLogResponse
+				require.NoError(t, f.router.CallGroup(t.Context(), shardID, rpc.Request{
+					Method: protocol.Method_READ_BACKUP_LOG, Response: &response,
+					Message: &protocol.ReadBackupLogRequest{GenesisId: f.router.View().GenesisID(), GroupId: shardID},
+				}))
+				lag += time.Since(startTime) - time.Duration(response.Latest.ShardTimeMs)*time.Millisecond
+			}
+			return lag / shardCount
+		}
+		time.Sleep(20 * time.Second)
+		earlierLag := readMeanLag()
+		f.drainByForce(f.GetNode("storage-1"))
+		time.Sleep(32 * time.Second)
+		require.Less(t, readMeanLag()-earlierLag, 500*time.Millisecond)
 	})
 }

@@ -53,6 +53,7 @@ func (r replica) confirmLeadership(ctx context.Context) error {
 }
 
 func (r replica) proposeCommand(ctx context.Context, command *protocol.Command) error {
+	r.options.ProposeSkippedTick(r.shardID)
 	command.LeaderUnixMs = r.options.WallClock().UnixMilli()
 	command.Revision = r.topology.Load().view.Settings().GetEffectiveRevision()
 	data, err := command.MarshalVT()

@@ -34,10 +34,12 @@ type Options struct {
 	Server *rpc.Server
 	Host   *multiraft.Host
 	// GetShard returns the state machine of a local replica, or nil.
-	GetShard   func(shardID protocol.ShardID) *shard.Shard
-	WallClock  func() time.Time
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	GetShard func(shardID protocol.ShardID) *shard.Shard
+	// ProposeSkippedTick precedes each command, so that an idle shard loses no time.
+	ProposeSkippedTick func(shardID protocol.ShardID)
+	WallClock          func() time.Time
+	Logger             *slog.Logger
+	Registerer         prometheus.Registerer
 }
 
 // Service runs on every metadata server.
