@@ -91,6 +91,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Acknowledged tags of a named version were lost beside an undelete](version-tags-lost-to-undelete.md)
 - [`undelete` replaced an immutable file by other bytes with its CRC](undelete-trusts-crc.md)
 - [`undelete` beside `rm --recursive` left a manifest without its files](undelete-of-untyped-manifest-has-no-intent.md)
+- [`undelete --recursive` took two sequential round trips for each run](undelete-reads-manifests-serially.md)
 
 ## Publishing and its claims
 
@@ -411,6 +412,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A transient read error during recovery destroyed intact data](transient-read-error-destroys-data.md)
 - [A transient read error of a summary destroyed intact fragments](transient-summary-error-destroys-fragments.md)
 - [One unreadable sector stopped a node at every start](unreadable-sector-stops-start.md)
+- [A server with a full disk that had missed a restore never joined](full-disk-blocks-join-after-restore.md)
+- [A command of repair cost an idle shard up to 7 s of its time](repair-bypasses-skipped-tick.md)
 - [The metadata watchdog refused reads that no other replica could answer](watchdog-refuses-servable-reads.md)
 - [A data directory that was mounted again stayed unlocked](returned-data-directory-unlocked.md)
 

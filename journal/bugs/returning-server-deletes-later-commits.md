@@ -16,6 +16,6 @@
 - **The first procedure destroyed shards,** as the recovery tester, a model, found: it emptied all servers, though only some shards were saved, and lost 50 of 60 objects.
   It now starts with a new backup of every group, and deletes nothing. A saved copy replaces a later term only in the generation whose epoch it names.
   It also no longer takes the backup's time, which renamed a good manifest. `TestRestoreOfSavedCommitsKeepsOtherShards` covers both.
-- **Open.** A shard with one replica is not saved, and a fence on a full disk blocks the join. No fix has been tried.
+- **A full disk** [blocked the fence](full-disk-blocks-join-after-restore.md).
 - **Tests.** `TestServerThatMissedARestoreSavesItsLaterCommits`, `TestServerThatMissedTwoRecoveriesSavesItsLaterCommits`, `TestServerKeepsLaterCommitsUntilItHasSavedThem`.
   The former expected failure required a plain second `recover` to prefer the old history. That would discard the new generation's acknowledged writes unasked.

@@ -177,3 +177,31 @@ func TestOmittedCommitsOfSingleReplicaAreSaved(t *testing.T) {
 		require.NotEmpty(t, f.listOmittedCommits(leader))
 	})
 }
+
+func TestServerWithFullDiskJoinsOnceTheRestoreIsConfirmed(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 1 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		leader := f.restoreWithoutLeader()
+		f.setFreeBytes(0, leader)
+		// A write that waits for space would keep the server from stopping.
+		defer f.setFreeBytes(1<<34, leader)
+		f.startNodes(leader)
+		time.Sleep(time.Minute)
+		require.NoError(t, f.confirmRecovery(true))
+		time.Sleep(time.Minute)
+		require.NotZero(t, f.surveyServer(leader).AppliedEpoch)
+	})
+}
+
+func TestServerWithFullDiskSavesItsLaterCommitsOnceTheyFit(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 1 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		leader := f.restoreWithoutLeader()
+		f.setFreeBytes(0, leader)
+		f.startNodes(leader)
+		time.Sleep(time.Minute)
+		f.setFreeBytes(1<<34, leader)
+		time.Sleep(time.Minute)
+		require.NotEmpty(t, f.listOmittedCommits(leader))
+	})
+}

@@ -109,9 +109,10 @@ func (m *Member) removeObsoleteReplicas(obsolete []multiraft.GroupStatus) error 
 }
 
 // removeObsoleteReplicasBeforeStart frees their space before any log is applied, because a later removal needs a flush.
-// A fence needs one too, so it waits while a replaced replica remains and no flush fits.
+// A fence needs one too, so it waits while no flush fits, and a replaced replica or one with omitted commits remains.
 func (m *Member) removeObsoleteReplicasBeforeStart(ctx context.Context) error {
-	const waitMessage = "the metadata disk is full; waiting for free space, or for the shards of its replaced replicas"
+	const waitMessage = "the metadata disk is full; waiting for free space, for the shards of its replaced replicas, " +
+		"or for 'cpstore confirm-recovery'"
 	return m.pollUntil(ctx, waitMessage, func() (bool, error) {
 		view := m.options.Router.View()
 		err := m.saveMap(view)
@@ -123,9 +124,36 @@ func (m *Member) removeObsoleteReplicasBeforeStart(ctx context.Context) error {
 		if err == nil {
 			err = m.removeObsoleteReplicas(obsolete)
 		}
-		if (err != nil) || (len(obsolete) == len(replaced)) {
+		if (err != nil) || m.host.HasSpaceForFlush() {
 			return true, err
 		}
-		return m.host.HasSpaceForFlush(), nil
+		unfenced, err := m.removeEarlierGenerations(view)
+		if (err != nil) || m.host.HasSpaceForFlush() {
+			return true, err
+		}
+		// While a shard's new generation does not answer, a recovery may need the report that follows the fence.
+		superseded, err := m.findObsoleteReplicas(ctx, unfenced, peerTimeout)
+		return (len(obsolete) == len(replaced)) && ((len(superseded) == 0) || (len(superseded) < len(unfenced))), err
 	})
+}
+
+// removeEarlierGenerations removes the replicas that a recovery in view, which is saved, no longer keeps.
+// It returns the shards' replicas that it keeps, and that need a fence.
+func (m *Member) removeEarlierGenerations(view *clustermap.View) (unfenced []multiraft.GroupStatus, _ error) {
+	for _, status := range m.host.ListGroups() {
+		group := view.Group(status.GroupID)
+		if !status.IsInitialized || (status.AppliedIndex >= group.GetRecovery().GetFirstIndex()) {
+			continue
+		}
+		passiveID := m.findPassiveID(group, status)
+		if passiveID == 0 {
+			err := m.applyGroup(view, group)
+			if err != nil {
+				return nil, err
+			}
+		} else if (passiveID != status.ReplicaID) && (group.Id != protocol.ControlGroupID) {
+			unfenced = append(unfenced, status)
+		}
+	}
+	return unfenced, nil
 }
