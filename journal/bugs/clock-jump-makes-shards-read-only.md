@@ -16,4 +16,10 @@ Five designs were examined, and none was built.
 | Clients issue IDs at the horizon, as repair does | The fences after a recovery compare issue times, and would not order these. IDs that callers supply stay refused |
 
 A fix needs a generation in each attempt ID, so that the shard can tell new attempts from those that it has declared dead. That changes
-the IDs that clients issue and storage servers keep. `procedures/clock_jump_makes_shards_read_only` remains an expected failure.
+the IDs that clients issue and storage servers keep.
+
+That generation is not enough. Write IDs and upload IDs are refused by the same horizon, and a caller's UUIDv7 has no room for one. Those need the skipped
+interval to stay open, with its two failures above. So a fix changes the commit, the verdicts, the aborted ranges and the search after a recovery together, and needs a new revision.
+A second review found no smaller design: a horizon that never passes true time must ignore every jump, and then keeps the records of each outage's length for ever.
+
+`procedures/clock_jump_makes_shards_read_only` remains an expected failure.

@@ -45,6 +45,10 @@ of the object's size for a log entry of about 100 bytes. So a burst crossed the 
 It is 4 times `cache_size`, and at most 1 GiB, which is about 260,000 such objects. Delaying deletes below the window too would stop the filling but start no compaction, and
 would block the remedy when another program has taken the space. A complete fix admits a delete only against a budget of bytes that every voter has granted. It was not built.
 
+A budget of the leader alone was tried: while a shard is full, it admitted deletes for 8 memtables a second, each counted at `inline_limit`. A disk still filled in 3 of 3 runs
+with single deletes, and in 3 of 3 with `rm --recursive`. Each burst ended within a second, so the budget had hardly applied: evidently the shard no longer counted as full when it began.
+The budget must therefore hold at every space level. And one batch of 1,024 deletes can write 16 MiB, so clients must also split a batch that exceeds it.
+
 `TestSpaceIsMeasuredAfterEachFlush` covers the fix, and `TestKnownIssueBurstOfDeletesFillsDisksWithSmallCache` the remainder.
 
 ## What failed

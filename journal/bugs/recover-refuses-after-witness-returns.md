@@ -10,6 +10,8 @@ That group's leader at once replaced the silent witness, and recorded a loss of 
 **Safety.** The check only reads and refuses, and the later checks remain. The transfer uses the same rule, so a recovered control group could not have lifted the refusal.
 
 **Limit.** If the control group has kept its majority, it still replaces the witness and records the loss. `TestKnownIssueRecoveryRefusesAfterLateWitnessWasReplaced` shows the refusal.
+Holding the replacement back would leave the group short for as long as the witness is silent. A fix must instead record the outgoing members with the loss, and clear it once a
+transfer has read enough of them, although they are no members any more. It was not built: clearing the record wrongly commits an aborted write.
 
 **Cost.** One more request to each witness for each such shard.
 

@@ -223,6 +223,10 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 	if err == nil {
 		selected, err = plan.selectVersion(ctx, r.client)
 	}
+	if errors.Is(err, errContentNotRetained) && plan.requirements[0].isPublished {
+		// The run may have been published after the key's page was listed.
+		selected, err = r.selectFromPresentHistory(ctx, plan)
+	}
 	if selected != nil {
 		err = r.restoreVersion(ctx, plan, selected)
 	}

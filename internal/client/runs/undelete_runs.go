@@ -148,13 +148,7 @@ func (r *prefixRestoration) selectListedManifest(
 	if (len(plan.requirements) == 0) || r.isSelectedManifest(newest.Key) {
 		return newest, nil
 	}
-	for entry, err := range r.client.objects.ListKeyVersions(ctx, r.bucket, newest.Key, objectio.MaxPageSize) {
-		if err != nil {
-			return objectio.VersionEntry{}, err
-		}
-		plan.addEntry(entry)
-	}
-	listed, err := plan.selectVersion(ctx, r.client)
+	listed, err := r.selectFromPresentHistory(ctx, plan)
 	switch {
 	case errors.Is(err, errContentNotRetained):
 		// The key's own plan reports that.
@@ -163,6 +157,20 @@ func (r *prefixRestoration) selectListedManifest(
 		return objectio.VersionEntry{}, err
 	}
 	return *listed, nil
+}
+
+// selectFromPresentHistory is plan.selectVersion, after it has replaced the plan's versions by a new listing.
+func (r *prefixRestoration) selectFromPresentHistory(
+	ctx context.Context, plan *keyRestoration,
+) (*objectio.VersionEntry, error) {
+	plan.current, plan.candidates, plan.hasRetainedNull = nil, nil, false
+	for entry, err := range r.client.objects.ListKeyVersions(ctx, r.bucket, plan.key, objectio.MaxPageSize) {
+		if err != nil {
+			return nil, err
+		}
+		plan.addEntry(entry)
+	}
+	return plan.selectVersion(ctx, r.client)
 }
 
 // openRun appends the run of manifest to runs, which enclose it, unless that version is an ordinary file or belongs
