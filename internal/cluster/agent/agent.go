@@ -254,8 +254,8 @@ func (a *Agent) loadState() error {
 		}
 		a.options.Logger.Warn("replaced an unreadable state file with the cluster's state")
 	}
-	a.lacksHeardCounts.Store(countsErr != nil)
-	if hasCounts || (countsErr != nil) {
+	a.lacksHeardCounts.Store(isUnreadable(countsErr))
+	if hasCounts || a.lacksHeardCounts.Load() {
 		return nil
 	}
 	// This marks the directory with the cluster ID before any map or data is stored in it.
