@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/fstest"
@@ -341,5 +342,68 @@ func TestCommitRecordOfSeveralChunksIsFinished(t *testing.T) {
 		run, err := f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{Directory: directory})
 		require.NoError(t, err)
 		require.NotEmpty(t, run.Manifest.Files[0].MD5)
+	})
+}
+
+// listRecordedPublishes returns those of killAtEachRequest that have a commit record and no manifest.
+func (i *interruptionTest) listRecordedPublishes() []*interruptedPublish {
+	killed := i.killAtEachRequest()
+	time.Sleep(3 * interruptionStageTimeout)
+	killed = slices.DeleteFunc(killed, func(p *interruptedPublish) bool {
+		_, err := i.store.Stat(i.ctx, i.bucket, p.prefix+"/manifest.json")
+		return (err == nil) || (countRequests(p.sentRequests, "RenewRunUpload") == 0)
+	})
+	require.Greater(i.t, len(killed), 3)
+	return killed
+}
+
+func TestRemovalOfAPrefixDiscardsItsInterruptedCommit(t *testing.T) {
+	for name, hasOtherKey := range map[string]bool{"same key": false, "other key": true} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachRequest(t, func(t *testing.T, f *fixture) {
+				i := f.newInterruptionTest("sequencer", readCreateGrant)
+				killed := i.listRecordedPublishes()
+				if hasOtherKey {
+					i = f.newInterruptionTest("other", readCreateGrant)
+				}
+				store, _ := i.newPublisherClient("successor")
+				for _, p := range killed {
+					_, err := f.store.DeletePrefix(f.ctx, bucket, p.prefix, client.DeletePrefixOptions{})
+					require.NoError(t, err)
+					files := generateSpreadRun(false)
+					_, err = store.Publish(f.ctx, writeRun(t, files), bucket, p.prefix, client.PublishOptions{})
+					require.NoError(t, err)
+					i.requireStoredRun(p.prefix, files)
+				}
+			})
+		})
+	}
+}
+
+// The next publisher stages every recorded file again, before its directory is complete.
+func TestUploadsDoNotCompleteTheRecordOfDeletedFiles(t *testing.T) {
+	runAtEachRequest(t, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		store, _ := i.newPublisherClient("successor")
+		deletedCount := 0
+		for _, p := range i.listRecordedPublishes() {
+			_, err := f.store.Stat(f.ctx, bucket, p.prefix+"/reads")
+			if err != nil {
+				continue
+			}
+			deletedCount++
+			require.NoError(t, f.deleteKey(p.prefix+"/reads"))
+			p.done.Go(func() {
+				options := client.PublishOptions{Until: instrument.MarkerName}
+				_, p.err = store.Publish(f.ctx, p.directory, bucket, p.prefix, options)
+			})
+			time.Sleep(settleTime)
+			writeMarker(t, p.directory)
+			p.files[instrument.MarkerName] = &fstest.MapFile{}
+			p.done.Wait()
+			require.NoError(t, p.err)
+			i.requireStoredRun(p.prefix, p.files)
+		}
+		require.Positive(t, deletedCount)
 	})
 }

@@ -17,7 +17,7 @@ If that comparison fails, the exit code is 4. With `--until` and the recorded ma
 
 - **A recorded state is a verified one.** The record follows `scanUntilStable`, and has a checksum. It is finished by the ordinary steps: an intent, `CommitMembers` with the recorded checksums,
   a renewal of every other file, and the manifest on the condition of the intent. A large member must still have the recorded sizes and checksums of its parts. No local file is used.
-- **A record whose files are not all stored or members is ignored,** as after `rm --recursive`. The listing of the members precedes the lookups, so a concurrent commit hides no file.
+- **A record whose files are not all stored or members is not finished,** and is [discarded](bugs/removed-commit-is-published-later.md) before the next upload. The listing of the members precedes the lookups, so a concurrent commit hides no file.
 - **One state is committed.** A record needs the intent under which its members were staged, and the takeover of an idle claim gives the intent a new index. So either the next publisher finds the record,
   or the stalled one cannot write it. A shard refuses the record of other files while another access key has one.
 - **A shorter timeout only aborts.** A commit names its content, and the loss of a member leads to an upload, as after `uploads abort`.
@@ -41,9 +41,11 @@ Only a publish with a run upload pays: one with `--until`, a create grant or a w
   They overlap other requests, so a publish still takes 9 round trips in `TestRoundTripsOfAPublishWithACreateGrant`. A record of several chunks adds one for each 16 of them, and `--until` one at its start.
 - Without `--until`, renewals are four times as frequent, and begin after 75 s. If 3,000 such publishers each hold members in all 256 shards, that is 40 entries a second in each shard, instead of 10.
 - **Resuming:** a plain publish that is repeated after `stage_timeout` uploads all its invisible files again, instead of only after 24 h. `--until` with an existing marker keeps the longer timeout.
-- A retry can no longer publish a changed directory once the record exists, even if no file is visible. `uploads abort` discards the record.
+- A retry can no longer publish a changed directory once the record exists, even if no file is visible. `uploads abort` and `rm --recursive` discard the record.
 
 ## Limits
 
 After `multipart_timeout` or `uploads abort`, the visible files of a killed commit remain, and the rest must come from a directory that still matches them.
 Another access key cannot read the record. A client of v0.5.0 neither writes nor reads one, and its run uploads keep `multipart_timeout`.
+
+A reviewer (a model) has read this, and found that [a removed commit could be published later](bugs/removed-commit-is-published-later.md).

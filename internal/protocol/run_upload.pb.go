@@ -503,9 +503,11 @@ func (x *RecordedUpload) GetPartsChecksum() []byte {
 
 // AbortRunUpload removes a run upload, if it exists, and all its members. Command.key is as in RenewRunUpload.
 type AbortRunUpload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Needs Revision5. If set, the command removes only the commit record, and only if that has this checksum.
+	RecordChecksum []byte `protobuf:"bytes,1,opt,name=record_checksum,json=recordChecksum,proto3" json:"record_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AbortRunUpload) Reset() {
@@ -536,6 +538,13 @@ func (x *AbortRunUpload) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AbortRunUpload.ProtoReflect.Descriptor instead.
 func (*AbortRunUpload) Descriptor() ([]byte, []int) {
 	return file_run_upload_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AbortRunUpload) GetRecordChecksum() []byte {
+	if x != nil {
+		return x.RecordChecksum
+	}
+	return nil
 }
 
 // ListRunUploadsRequest lists the run uploads whose names follow after, and whose prefixes begin with prefix.
@@ -669,9 +678,11 @@ type RunUploadSummary struct {
 	ActiveUnixMs  int64                  `protobuf:"varint,3,opt,name=active_unix_ms,json=activeUnixMs,proto3" json:"active_unix_ms,omitempty"`
 	MemberCount   uint64                 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// The sizes of the members and of their finished parts.
-	MemberBytes   uint64 `protobuf:"varint,5,opt,name=member_bytes,json=memberBytes,proto3" json:"member_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemberBytes uint64 `protobuf:"varint,5,opt,name=member_bytes,json=memberBytes,proto3" json:"member_bytes,omitempty"`
+	// CommitRecord.checksum, if this part has a commit record.
+	RecordChecksum []byte `protobuf:"bytes,6,opt,name=record_checksum,json=recordChecksum,proto3" json:"record_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RunUploadSummary) Reset() {
@@ -739,6 +750,13 @@ func (x *RunUploadSummary) GetMemberBytes() uint64 {
 	return 0
 }
 
+func (x *RunUploadSummary) GetRecordChecksum() []byte {
+	if x != nil {
+		return x.RecordChecksum
+	}
+	return nil
+}
+
 var File_run_upload_proto protoreflect.FileDescriptor
 
 const file_run_upload_proto_rawDesc = "" +
@@ -776,8 +794,9 @@ const file_run_upload_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x02 \x01(\rR\tpartCount\x12%\n" +
-	"\x0eparts_checksum\x18\x03 \x01(\fR\rpartsChecksum\"\x10\n" +
-	"\x0eAbortRunUpload\"\x95\x01\n" +
+	"\x0eparts_checksum\x18\x03 \x01(\fR\rpartsChecksum\"9\n" +
+	"\x0eAbortRunUpload\x12'\n" +
+	"\x0frecord_checksum\x18\x01 \x01(\fR\x0erecordChecksum\"\x95\x01\n" +
 	"\x15ListRunUploadsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -787,13 +806,14 @@ const file_run_upload_proto_rawDesc = "" +
 	"\vrun_uploads\x18\x01 \x03(\v2\x19.cpstore.RunUploadSummaryR\n" +
 	"runUploads\x125\n" +
 	"\n" +
-	"next_after\x18\x02 \x01(\v2\x16.cpstore.RunUploadNameR\tnextAfter\"\xd2\x01\n" +
+	"next_after\x18\x02 \x01(\v2\x16.cpstore.RunUploadNameR\tnextAfter\"\xfb\x01\n" +
 	"\x10RunUploadSummary\x12*\n" +
 	"\x04name\x18\x01 \x01(\v2\x16.cpstore.RunUploadNameR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12$\n" +
 	"\x0eactive_unix_ms\x18\x03 \x01(\x03R\factiveUnixMs\x12!\n" +
 	"\fmember_count\x18\x04 \x01(\x04R\vmemberCount\x12!\n" +
-	"\fmember_bytes\x18\x05 \x01(\x04R\vmemberBytesB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fmember_bytes\x18\x05 \x01(\x04R\vmemberBytes\x12'\n" +
+	"\x0frecord_checksum\x18\x06 \x01(\fR\x0erecordChecksumB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_run_upload_proto_rawDescOnce sync.Once

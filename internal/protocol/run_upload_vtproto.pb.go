@@ -200,6 +200,11 @@ func (m *AbortRunUpload) CloneVT() *AbortRunUpload {
 		return (*AbortRunUpload)(nil)
 	}
 	r := new(AbortRunUpload)
+	if rhs := m.RecordChecksum; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RecordChecksum = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -265,6 +270,11 @@ func (m *RunUploadSummary) CloneVT() *RunUploadSummary {
 	r.ActiveUnixMs = m.ActiveUnixMs
 	r.MemberCount = m.MemberCount
 	r.MemberBytes = m.MemberBytes
+	if rhs := m.RecordChecksum; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RecordChecksum = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -493,6 +503,9 @@ func (this *AbortRunUpload) EqualVT(that *AbortRunUpload) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if string(this.RecordChecksum) != string(that.RecordChecksum) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -586,6 +599,9 @@ func (this *RunUploadSummary) EqualVT(that *RunUploadSummary) bool {
 		return false
 	}
 	if this.MemberBytes != that.MemberBytes {
+		return false
+	}
+	if string(this.RecordChecksum) != string(that.RecordChecksum) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1049,6 +1065,13 @@ func (m *AbortRunUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecordChecksum) > 0 {
+		i -= len(m.RecordChecksum)
+		copy(dAtA[i:], m.RecordChecksum)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecordChecksum)))
+		i--
+		dAtA[i] = 0xa
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1196,6 +1219,13 @@ func (m *RunUploadSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RecordChecksum) > 0 {
+		i -= len(m.RecordChecksum)
+		copy(dAtA[i:], m.RecordChecksum)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecordChecksum)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.MemberBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberBytes))
@@ -1396,6 +1426,10 @@ func (m *AbortRunUpload) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	l = len(m.RecordChecksum)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1465,6 +1499,10 @@ func (m *RunUploadSummary) SizeVT() (n int) {
 	}
 	if m.MemberBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberBytes))
+	}
+	l = len(m.RecordChecksum)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2484,6 +2522,40 @@ func (m *AbortRunUpload) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: AbortRunUpload: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordChecksum", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordChecksum = append(m.RecordChecksum[:0], dAtA[iNdEx:postIndex]...)
+			if m.RecordChecksum == nil {
+				m.RecordChecksum = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2925,6 +2997,40 @@ func (m *RunUploadSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordChecksum", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordChecksum = append(m.RecordChecksum[:0], dAtA[iNdEx:postIndex]...)
+			if m.RecordChecksum == nil {
+				m.RecordChecksum = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,3 +10,5 @@ A link to a directory that contains it is refused, as by `cp -rL`. `verify --fol
 **Cost.** With the flag, one more `stat` for each link, and a resolution of each ancestor of a followed directory.
 
 **Test.** `TestFollowedLinksToDirectoriesKeepTheirFiles`.
+
+A reviewer (a model) has read this. The scan also examined the targets of excluded links, which blocks while their file server is down. It no longer does (`TestTargetOfAnExcludedLinkIsNotExamined`).

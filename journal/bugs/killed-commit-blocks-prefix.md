@@ -10,3 +10,5 @@ Found by a tester (a model). SIGKILL came between the commits of the files and t
 
 **Test.** `TestKilledPublishIsFinishedAfterEveryFileHasChanged` kills a publisher before each request in turn, and `TestCommitRecordOfSeveralChunksIsFinished` has a large record.
 `TestAbortAtAnyRequestDoesNotBlockAWriteOncePrefix` checks the suspicion that `uploads abort` blocks a running publisher of an unchanged directory. It passed before this fix too.
+
+A reviewer (a model) has read this, and found [a bug in the fix](removed-commit-is-published-later.md).

@@ -7,3 +7,5 @@ Found by a tester (a model). 260 MiB remained after 18 times `stage_timeout`.
 **Fix.** Without `--until`, a run upload ends after `stage_timeout` of idleness, unless its commit has begun. [Commit records](../commit-records.md) has the design, and the cost for resuming.
 
 **Test.** `TestPublishThatIsKilledBeforeItsCommitReturnsItsSpace`, `TestRunUploadHasStageTimeoutWhileEveryCommandAsksForIt`. `TestSlowPublishKeepsItsMembers` covers the renewals.
+
+A reviewer (a model) has read this, and found no fault.

@@ -16,3 +16,5 @@ Adding a reader only after each slow read of the same pack, as a download does, 
 **Cost.** Two readings of the clock for each member. The bytes in flight are unchanged.
 
 **Test.** `TestPacksOfASlowSourceShareExtraReaders`.
+
+A reviewer (a model) has read this, and found no fault.

@@ -9,3 +9,5 @@ Found by a tester (a model). A backup held a run of 1,000 files whose fragments 
 **Cost.** An object that is only briefly unreadable may then be rewritten with the same bytes.
 
 **Test.** `TestPublishWaitsOnceForAllFilesThatARecoveryLeftUnreadable`.
+
+A reviewer (a model) has read this, and found no fault.

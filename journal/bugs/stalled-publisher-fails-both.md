@@ -14,3 +14,5 @@ so it either keeps the object, or finds the key absent and uploads it. The try i
 A publisher whose claim was taken renews its files. If only one of the two may delete, both can still fail, and the other one then succeeds when it is repeated.
 
 **Test.** `TestStalledPublisherAndItsSuccessorDoNotBothFail` stalls the first one before each request in turn. `TestIdleClaimPassesToAnotherSource` now requires that the earlier intent ends, from revision 5.
+
+A reviewer (a model) has read this, and found no fault.

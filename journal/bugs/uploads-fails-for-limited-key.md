@@ -7,3 +7,5 @@ Found by a tester (a model). With a read grant on another bucket, `uploads list`
 **Fix.** A listing of all buckets skips those that refuse it or have been deleted. An abort continues, and then exits with 1 for the run upload that remains.
 
 **Test.** `TestUploadsCommandsSkipWhatTheKeyMayNotUse`.
+
+A reviewer (a model) has read this, and found no fault.

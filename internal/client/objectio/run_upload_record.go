@@ -23,8 +23,14 @@ func (c *Client) SupportsCommitRecords() bool {
 	return c.GetSettings().GetEffectiveRevision() >= protocol.Revision5
 }
 
+// getManifestShardID requires a prefix as the key of t.
+func (c *Client) getManifestShardID(t Target) protocol.ShardID {
+	t.Key += runfence.ManifestName
+	return c.GetShardID(t)
+}
+
 func (u *RunUpload) getManifestShardID() protocol.ShardID {
-	return u.getShardID(u.target.Key + runfence.ManifestName)
+	return u.client.getManifestShardID(u.target)
 }
 
 // forEachChunk calls visit concurrently for the indexes from start to end, exclusive, and returns its first error.
@@ -112,8 +118,52 @@ func hashParts(parts []*protocol.Part) []byte {
 	return checksum[:]
 }
 
+// CommitRecordID identifies one commit record of a prefix.
+type CommitRecordID struct {
+	target Target
+	// ownerKeyID is empty for the caller's access key.
+	ownerKeyID string
+	checksum   []byte
+}
+
+// CommitRecord is a result of ReadCommitRecord.
+type CommitRecord struct {
+	ID      CommitRecordID
+	Content protocol.CommitRecordContent
+}
+
+// ListCommitRecords returns those of all access keys for exactly prefix, which ends with a slash.
+func (c *Client) ListCommitRecords(ctx context.Context, bucket, prefix string) (ids []CommitRecordID, _ error) {
+	t, err := c.resolveTarget(ctx, bucket, prefix)
+	if (err != nil) || !c.SupportsCommitRecords() {
+		return nil, err
+	}
+	err = c.listShardRunUploads(ctx, t.bucketID, c.getManifestShardID(t), prefix,
+		func(summary *protocol.RunUploadSummary) bool {
+			// The run uploads of prefix precede those below it.
+			hasPrefix := summary.Name.GetPrefix() == prefix
+			if hasPrefix && (len(summary.RecordChecksum) > 0) {
+				ids = append(ids, CommitRecordID{t, summary.Name.GetOwnerKeyId(), summary.RecordChecksum})
+			}
+			return hasPrefix
+		})
+	return ids, err
+}
+
+// DiscardCommitRecord keeps the members, and any later record. Another owner's record needs a write grant.
+func (c *Client) DiscardCommitRecord(ctx context.Context, id CommitRecordID) error {
+	command := &protocol.Command{
+		RunUpload: &protocol.RunUploadName{Prefix: id.target.Key, OwnerKeyId: id.ownerKeyID},
+		Operation: &protocol.Command_AbortRunUpload{
+			AbortRunUpload: &protocol.AbortRunUpload{RecordChecksum: id.checksum},
+		},
+	}
+	_, err := c.proposeToShard(ctx, c.getManifestShardID(id.target), id.target, command, ErrUnavailable)
+	return id.target.wrapError("discard the commit record of", err)
+}
+
 // ReadCommitRecord returns nil if the run upload has no record, or loses it during the call.
-func (u *RunUpload) ReadCommitRecord(ctx context.Context) (*protocol.CommitRecordContent, error) {
+func (u *RunUpload) ReadCommitRecord(ctx context.Context) (*CommitRecord, error) {
 	readChunk := func(ctx context.Context, index uint32) (*protocol.ListMembersResponse, error) {
 		request := u.newListMembersRequest()
 		request.ShardId, request.RecordChunkIndex = u.getManifestShardID(), &index
@@ -138,8 +188,12 @@ func (u *RunUpload) ReadCommitRecord(ctx context.Context) (*protocol.CommitRecor
 	if (err != nil) || !bytes.Equal(checksum[:], record.Checksum) {
 		return nil, err
 	}
-	content := &protocol.CommitRecordContent{}
-	return content, content.UnmarshalVT(encoded)
+	decoded := &CommitRecord{ID: CommitRecordID{target: u.target, checksum: record.Checksum}}
+	err = decoded.Content.UnmarshalVT(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return decoded, nil
 }
 
 // RestoreUpload gives the member of recorded.Key the content of its record, if it still has the recorded parts.

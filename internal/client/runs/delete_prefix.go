@@ -60,7 +60,7 @@ type prefixDeletion struct {
 //
 // It fails with ErrPreconditionFailed, before any delete, if a run above the prefix has files below it. It keeps a
 // run that is published or restored during the call, and fails likewise if that includes earlier objects.
-// It needs a read grant on the whole prefix.
+// It needs a read grant on the whole prefix. No later Publish finishes an interrupted commit of that prefix.
 func (c *Client) DeletePrefix(
 	ctx context.Context, bucket, prefix string, options DeletePrefixOptions,
 ) (DeletedObjects, error) {
@@ -96,13 +96,43 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	}
 	// The pages have the kept manifests again.
 	d.keptCount = 0
+	var recordIDs []objectio.CommitRecordID
+	waitForRecords, cancelRecords := startStep(ctx, func(ctx context.Context) (err error) {
+		recordIDs, err = d.listCommitRecords(ctx)
+		return err
+	})
+	defer cancelRecords()
 	err = d.deletePages(ctx, deleter, firstPage)
-	if (err == nil) && (d.keptCount > 0) {
+	if err == nil {
+		err = waitForRecords()
+	}
+	if err != nil {
+		return err
+	}
+	if d.keptCount > 0 {
 		return fmt.Errorf("%w: %d objects, such as %q, were kept for a run that was being published or restored, "+
 			"or because of a recovery; repeat the removal to delete them too",
 			objectio.ErrPreconditionFailed, d.keptCount, d.keptKey)
 	}
+	for index := 0; (err == nil) && (index < len(recordIDs)); index++ {
+		err = d.client.objects.DiscardCommitRecord(ctx, recordIDs[index])
+	}
 	return err
+}
+
+// listCommitRecords finds the interrupted commits of the prefix itself, which a later publisher would finish.
+// The commit of a manifest leaves none.
+func (d *prefixDeletion) listCommitRecords(ctx context.Context) ([]objectio.CommitRecordID, error) {
+	_, hasManifest := d.manifests[d.prefix+ManifestName]
+	if hasManifest {
+		return nil, nil
+	}
+	ids, err := d.client.objects.ListCommitRecords(ctx, d.bucket, d.prefix)
+	if errors.Is(err, objectio.ErrPermissionDenied) || errors.Is(err, objectio.ErrInvalidArgument) {
+		// The caller may not write below the prefix, or no key can begin with it.
+		return nil, nil
+	}
+	return ids, err
 }
 
 // listManifests lists the whole prefix, and sets d.manifests, d.maxVersions and the totals.

@@ -72,6 +72,8 @@ type publication struct {
 	markerID uint64
 	// hasSentCommitRecord is set once the stager's members may outlast stage_timeout.
 	hasSentCommitRecord bool
+	// incompleteRecord is set while the run upload has a commit record that lacks a file.
+	incompleteRecord *incompleteRecord
 	// finishedCommit is set once the call has published the state of a commit record.
 	finishedCommit *finishedCommit
 	// writtenVersions corresponds to the states of scan. It holds the version that was written since the latest intent,

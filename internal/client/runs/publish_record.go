@@ -29,6 +29,12 @@ type finishedCommit struct {
 	markerID uint64
 }
 
+// incompleteRecord describes a commit record that finishRecordedCommit could not finish.
+type incompleteRecord struct {
+	id       objectio.CommitRecordID
+	markerID uint64
+}
+
 // recordCommit follows the verification of the directory. It fails like objectio.RunUpload.RecordCommit.
 func (p *publication) recordCommit(ctx context.Context, intent objectio.Condition) error {
 	hasMembers := slices.ContainsFunc(p.manifest.Files, func(file ManifestFile) bool { return file.Version == 0 })
@@ -67,11 +73,13 @@ func (p *publication) finishRecordedCommit(ctx context.Context) error {
 	if (p.stager == nil) || !p.client.objects.SupportsCommitRecords() {
 		return nil
 	}
+	p.incompleteRecord = nil
 	record, err := p.stager.upload.ReadCommitRecord(ctx)
 	if record == nil {
 		return err
 	}
-	recorded, err := p.loadRecordedPublication(ctx, record)
+	p.incompleteRecord = &incompleteRecord{id: record.ID, markerID: record.Content.MarkerId}
+	recorded, err := p.loadRecordedPublication(ctx, &record.Content)
 	if err != nil {
 		return err
 	}
@@ -96,7 +104,8 @@ func (p *publication) finishRecordedCommit(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
-	p.finishedCommit = &finishedCommit{run: run, markerID: record.MarkerId}
+	p.incompleteRecord = nil
+	p.finishedCommit = &finishedCommit{run: run, markerID: record.Content.MarkerId}
 	if recorded.hasVisibleObjects.Load() {
 		err = recorded.finishCommittedRun(ctx, run.ManifestInfo)
 	}
@@ -104,6 +113,28 @@ func (p *publication) finishRecordedCommit(ctx context.Context) error {
 		return err
 	}
 	return errCommitInterrupted
+}
+
+// discardIncompleteRecord precedes the first upload after finishRecordedCommit. That could complete the record, and so
+// let a later try publish a state that was removed. Until then, the return of a storage server may still complete it.
+func (p *publication) discardIncompleteRecord(ctx context.Context) error {
+	if p.incompleteRecord == nil {
+		return nil
+	}
+	err := p.client.objects.DiscardCommitRecord(ctx, p.incompleteRecord.id)
+	if err == nil {
+		p.incompleteRecord = nil
+	}
+	return err
+}
+
+// discardRecordOfOtherMarker is discardIncompleteRecord before uploads that were not compared with the visible files.
+// Those may match only the record, so it stays if the directory still has its marker.
+func (f *follower) discardRecordOfOtherMarker(ctx context.Context) error {
+	if (f.incompleteRecord != nil) && (f.markerID != 0) && (f.markerID == f.incompleteRecord.markerID) {
+		return nil
+	}
+	return f.discardIncompleteRecord(ctx)
 }
 
 // loadRecordedPublication returns the publication that has written record, as it was after verifyStagedFiles.

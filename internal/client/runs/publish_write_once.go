@@ -19,6 +19,10 @@ func (p *publication) storeCheckedFiles(ctx context.Context, intent objectio.Con
 	if (err != nil) || p.hasConflicts() {
 		return err
 	}
+	err = p.discardIncompleteRecord(ctx)
+	if err != nil {
+		return err
+	}
 	err = processFiles(ctx, deletedFiles, p.options.Concurrency, p.newPartialReporter(report, nil), p.storeDeletedFile)
 	if (err != nil) || p.hasConflicts() {
 		return err

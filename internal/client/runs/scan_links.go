@@ -23,7 +23,8 @@ func (followedDirectory) Type() fs.FileMode { return fs.ModeDir }
 // followDirectoryLinks replaces each of entries whose followLink is a directory. addLinkTarget handles the other links.
 func (r localRun) followDirectoryLinks(prefix string, entries []fs.DirEntry) {
 	for index, entry := range entries {
-		if entry.Type() != fs.ModeSymlink {
+		// The target of an excluded link may be on a file system that does not answer.
+		if (entry.Type() != fs.ModeSymlink) || r.exclude.matchesPath(prefix+entry.Name(), false) {
 			continue
 		}
 		fileType, err := r.followLink(prefix + entry.Name())

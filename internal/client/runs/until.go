@@ -318,7 +318,11 @@ func (f *follower) stageUntilMarker(ctx context.Context) error {
 // stageScan is one pass over the files of the stager's scan.
 func (f *follower) stageScan(ctx context.Context, scan *directoryScan) error {
 	s := f.stager
-	err := forEachWindow(scan.manifest.Files, func(files []ManifestFile) error { return f.stageDueFiles(ctx, files) })
+	err := f.discardRecordOfOtherMarker(ctx)
+	if err != nil {
+		return err
+	}
+	err = forEachWindow(scan.manifest.Files, func(files []ManifestFile) error { return f.stageDueFiles(ctx, files) })
 	if err != nil {
 		return err
 	}

@@ -22,16 +22,18 @@ const recordChunkFlag = 1 << 63
 // recordChecksumSize is that of CommitRecord.checksum.
 const recordChecksumSize = 16
 
-func validateRecordChunk(command *protocol.Command) error {
+func validateRecordCommand(command *protocol.Command) error {
 	chunk := command.GetRenewRunUpload().GetRecordChunk()
 	record := chunk.GetRecord()
 	switch {
-	case chunk == nil:
+	case (chunk == nil) && (len(command.GetAbortRunUpload().GetRecordChecksum()) == 0):
 		return nil
 	case command.Revision < protocol.Revision5:
 		// The sender has seen that revision in a later map.
 		return protocol.Errorf(protocol.Code_STALE_MAP,
 			"a commit record needs revision %d, and the leader's map has %d", protocol.Revision5, command.Revision)
+	case chunk == nil:
+		return nil
 	case len(record.GetChecksum()) != recordChecksumSize:
 		return newInvalidError("the commit record has a checksum of %d bytes, expected %d",
 			len(record.GetChecksum()), recordChecksumSize)

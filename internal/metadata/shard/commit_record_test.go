@@ -74,3 +74,18 @@ func TestCommitRecordIsRetriedUntilTheLeaderHasItsRevision(t *testing.T) {
 	command.BucketId, command.Revision = 1, protocol.Revision4
 	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(ValidateCommand(command)))
 }
+
+func TestAbortWithAChecksumRemovesOnlyThatCommitRecord(t *testing.T) {
+	r := newReplica(t)
+	intentIndex := r.requireSuccess(newCommand(manifestKey, &protocol.OpenIntent{})).IntentIndex
+	r.stageMembers("run/a")
+	r.requireSuccess(newRecordChunk("owner", 1, intentIndex))
+	abortRecord := func(checksum []byte) {
+		r.requireSuccess(addRunUpload(newCommand(testRunPrefix, &protocol.AbortRunUpload{RecordChecksum: checksum})))
+	}
+	abortRecord([]byte("of another record"))
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newRecordChunk("other", 2, intentIndex))
+	abortRecord(make([]byte, recordChecksumSize))
+	r.requireSuccess(newRecordChunk("other", 2, intentIndex))
+	r.requireMemberOutcomes(r.newCommitMembers("run/a"), kindCommitted)
+}

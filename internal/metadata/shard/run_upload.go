@@ -53,7 +53,7 @@ func validateRunUpload(command *protocol.Command) error {
 		}
 	}
 	return cmp.Or(
-		validateLength("owner_key_id", len(name.OwnerKeyId), protocol.MaxKeyBytes), validateRecordChunk(command),
+		validateLength("owner_key_id", len(name.OwnerKeyId), protocol.MaxKeyBytes), validateRecordCommand(command),
 	)
 }
 
@@ -200,8 +200,14 @@ func (t *transaction) applyAbortRunUpload() *protocol.Error {
 		return err
 	}
 	runUpload := t.findRunUpload()
-	if runUpload != nil {
+	checksum := t.command.GetAbortRunUpload().GetRecordChecksum()
+	switch {
+	case runUpload == nil:
+	case (len(checksum) == 0) || (t.getRevision() < protocol.Revision5):
 		t.closeRunUpload(t.command.BucketId, runUpload)
+	case bytes.Equal(checksum, runUpload.CommitRecord.GetChecksum()):
+		runUpload.CommitRecord = nil
+		t.setRow(t.makeRunUploadKey(t.command.BucketId, runUpload.Name), runUpload)
 	}
 	return nil
 }

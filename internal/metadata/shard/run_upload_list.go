@@ -84,6 +84,7 @@ func (s *Shard) ListRunUploads(
 func (r *reader) summarizeRunUpload(bucketID protocol.BucketID, runUpload *row.RunUpload) *protocol.RunUploadSummary {
 	summary := &protocol.RunUploadSummary{
 		Name: runUpload.Name, CreatedUnixMs: runUpload.CreatedUnixMs, ActiveUnixMs: runUpload.ActiveUnixMs,
+		RecordChecksum: runUpload.CommitRecord.GetChecksum(),
 	}
 	rows := r.makeMemberKey(runUpload.Id, "")
 	for key, value := range r.scanPrefix(rows) {

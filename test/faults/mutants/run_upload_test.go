@@ -17,6 +17,10 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			substitution{shardPath, "Equal(content.Checksum, commit.Object.Checksum)", "Equal(nil, nil)"},
 			shardPackage, "TestCommitOfMembersNamesTheirContent",
 		},
+		"discard-names-record": {
+			substitution{shardPath, "bytes.Equal(checksum, runUpload.CommitRecord.GetChecksum())", "true"},
+			shardPackage, "TestAbortWithAChecksumRemovesOnlyThatCommitRecord",
+		},
 		"commit-takes-member": {
 			substitution{shardPath, "if result.Outcome.GetVersion() == t.index {", "if result == nil {"},
 			shardPackage, "TestMembersAreInvisibleUntilCommitted",
