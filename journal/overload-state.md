@@ -39,6 +39,55 @@ On the simulated cluster, three clients offered 5 times the capacity of 240 puts
 Every 10 s afterwards, two seconds have a p99 of about 150 ms. That is the period of the storage servers' collection rounds, which share the limited links; the cause was not confirmed.
 `TestOverloadIsRefusedAndEndsPromptly` passed 194 of 194 runs with at least 1,587 refusals and at most 63 ms afterwards, against its limits of 1,440 and 200, and 66 of 66 with the race detector.
 
+## Recovery from a short overload
+
+**The change of this section was reverted.** It is the commit "Detect a steep overload as soon as a burst or a stall would have ended".
+With it, `TestOverloadIsRefusedAndEndsPromptly` failed 2 of about 320 runs under the race detector, with a put of 425 and of 445 ms, 2 s after the overload. Earlier code had [one such failure](bugs/avoided-servers-overload-the-others.md) in about 1,700 runs.
+Neither was traced. The last digits of both latencies suggest that one storage server's queue had not been empty since the start of the overload. Shorter queues may make clients avoid more servers.
+The commit "Release an avoided server relative to the median after an overload" preceded the second failure, so it is no remedy, and was reverted too.
+
+**The model.** An operation that has waited 1.8 s may no longer be refused. So an overload of r times the capacity that is detected after t seconds leaves r (t - 1.8) seconds of work.
+A burst of 3 s may not be refused either, so t exceeds 3. The simulated cluster had t = 4.9, from three terms, each of which costs five times its length:
+
+| Term | Size | Change |
+|---|---|---|
+| The bound's slack of a third | 1.2 s | A steep growth needs none: 65% of the arrivals stay open, after a stall would have ended. |
+| The latency of the steps, for which a client sees a stall longer | up to 1 s | Long queues added 64 slots to each window in each round trip. That now at most triples the target latency. |
+| The time until the first operation waits | 0.2 s | None. |
+
+| Variant | Simulated cluster: seconds until the p99 is normal, after 8 s | Stalls of 3 s in the limiter's model |
+|---|---|---|
+| Before | 9 | |
+| Steep growth, once a step from after the 3 s is answered | 4 to 5 | Refusals in 7 of 20 seeds: earlier steps still held their slots |
+| The same, once all earlier steps have ended | 5 to 6 | |
+| With a cap on the extra slots of a third of the window | 2 | Refusals in the existing test |
+| With the cap at three times the target, and a minimum growth of 12 | 3 | Refusals in 10 of 20 seeds: a window that catches up looks like an overload |
+| **The same, but not while the window grows, and a minimum of 24** | 3 to 4 | With a FIFO server and 1 to 64 clients, 2 of 210 runs had a refusal, as before |
+
+The cap spares windows whose increase is 2 slots or less. With 1, `TestLastingOverloadBoundsWaitOfSlowClients` failed at its seed. With other seeds it fails in about 1 of 5 runs, before and after this change: a sparse client whose probe succeeds by chance gets a new allowance for a burst.
+
+The limiter's model then has these recoveries, in seconds; compare the table above.
+
+| Clients | Overload of 5 s | 8 s | 10 s | 15 s |
+|---|---|---|---|---|
+| 1 | 3.5 | 1 | 1 | 1 |
+| 16 | 6.5 | 3.5 | 1.5 | 1 |
+| 150 | over 30 | 10.5 | 8.5 | 3.5 |
+
+On real processes, three clients ran `peak` at five times the measured capacity for 8 s, on a very busy machine. The table has the seconds until the last slow operation had ended.
+
+| Bottleneck | With the change, ten runs | Before, three runs among them |
+|---|---|---|
+| All servers share one core with other programs | 1, 2, 2, 2, 3, 3, 4, 5, 7, 9 | 2, 4, 7 |
+| A link of 20 Mbit/s | 5, 5, 6, 6, 6, 7, 7, 7, 8, 9 | 11, and twice over 12 |
+
+So **the target of 5 s in ten of ten runs is missed** on real processes. On the link, the goodput during the overload was about 85% of the capacity.
+
+**What cannot be met.** An overload of 3 s is a burst, and leaves 12 s of work at five times the capacity. Only a late refusal, or a priority for new operations that lets the old ones time out, would end it sooner.
+A client with few operations a second cannot tell a steep growth from noise, and keeps the slack of a third.
+
+**Cost.** A program whose concurrency grows steeply for 3.5 to 4.5 s on a saturated cluster is refused. Each step updates two counters under the limiter's mutex.
+
 ## Hedges of short processes
 
 Twenty publishers, and then twenty downloads, shared four cores of a very busy machine, with 24 storage servers. Only 8 to 23% of their extra requests belonged to a hedge that won.
@@ -75,7 +124,7 @@ A process that shares a core with a busy loop did not reproduce any handover, so
 
 **Safety.** As [before](gray-failures.md#safety), these flags only select the targets of transfers and the time of a request to the witnesses. The cost is one read of `/proc/stat` every 0.5 s on each metadata server, and nothing for clients or shards.
 
-**Price.** Up to seven servers share one slow mark, so a second slow server may wait 4 min for it.
+**Price.** Up to seven servers share one slow mark, so a second slow server [waited 4 min for it](bugs/second-slow-server-waits-for-mark.md).
 
 **Why the longer thresholds were reverted.** They [broke the promised handover of a lossy server](bugs/busy-peers-delay-handover.md). The simulation has six servers, round trips of 24 ms and a writer.
 

@@ -358,6 +358,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [The health check passed with a metadata majority in one rack](metadata-majority-in-one-rack.md)
 - [`recover` panicked if a drained metadata server still ran](removed-server-is-target.md)
 - [With slow syncs, leaders handed over and no election completed](slow-syncs-leave-no-leader.md)
+- [A metadata server that lost half of its packets never became degraded](heavy-loss-hides-degradation.md)
+- [A second slow metadata server kept its leaderships for 4 minutes](second-slow-server-waits-for-mark.md)
 - [One split or lost vote left a group without a leader for 51 s](split-vote-lasts-51-seconds.md)
 
 ## Health, maintenance and repair
@@ -557,6 +559,9 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A client that detected an overload sent its old backlog at once](overload-releases-backlog.md)
 - [A client refuses its ordinary load for good after one overload](overload-never-ends.md)
 - [A run failed on a slow link, or at overloaded storage servers](stripe-timeout-ignores-queue.md)
+- [Commands on runs timed out on a link that kept delivering bytes](slow-link-counts-as-no-progress.md)
+- [After an overload of 8 s, a client refuses its normal load for 8 s more](short-overload-recovers-slowly.md) (open)
+- [Each tick of each shard visited every bucket with a retention](idle-ticks-visit-every-bucket.md)
 - [A stripe retried at the same overloaded server](retry-draws-overloaded-disk.md)
 - [A process past its descriptor limit stalled long after a spike](descriptor-limit-stalls-process.md)
 

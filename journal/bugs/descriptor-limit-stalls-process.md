@@ -28,3 +28,5 @@ A dial without a descriptor also keeps trying for as long as other connections r
 **Cost.** Each dial takes the cache's mutex three times instead of twice. A call takes it only if a search has visited its connection.
 
 **Tests.** `TestFullCacheBoundsDialsAndPassesSilentServers` and `TestWaitForReplacementSlotIsNotAttributedToServer`.
+
+A second run, and its control with 1,200 clients, had too little processor time for even the ordinary load, and showed nothing. The errors then still called servers silent: a handshake gives up its slot after 300 ms, so a starved process keeps adding them.

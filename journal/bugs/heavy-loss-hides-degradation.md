@@ -1,0 +1,13 @@
+# A metadata server that lost half of its packets never became degraded
+
+Found by a reviewer (a model), in a simulation. At a loss of 50%, the server lost its groups only by elections, after up to 8 s. At 30% beside busy peers, 5 of 66 handovers took 8 s or more.
+
+**Cause.** The persistent delay needed four late slots within 2 s. Heavy loss stalls a link for seconds, and a slot without a probe counted as prompt. So the worse the link, the better it looked.
+
+**Fix.** The delay is taken from the last ten slots that have a probe, and the empty slots of a long stall count as one more. One pause still fills three at most.
+
+**Safety.** The flag still only [selects leaders and delays](../gray-failures.md#safety). It costs ten values for each Raft peer, and nothing for clients or shards.
+
+**Tests.** `TestLossyServerHandsOverBesideBusyPeers` needed one prompt handover in 30 trials, which would not notice a lost detection in the other 29. It now needs a degradation and a handover in each of 18 trials, and a median below 4 s at both rates. Also `TestPersistentDelayNeedsTwoStalls`.
+
+One of three equally lossy servers becomes degraded in about 1 of 300 runs of `TestOnlyPersistentOutlierIsDegraded`: in 3 of 800 before this change, and 1 of 390 after it.

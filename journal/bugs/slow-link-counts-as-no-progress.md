@@ -1,0 +1,15 @@
+# Commands on runs timed out on a link that kept delivering bytes
+
+Found by a tester (a model). `publish` of 40 MiB at 4 Mbit/s exited with 6, as did `download` at 3 Mbit/s, the manifest of 60,000 files at 5 Mbit/s, and `rm --recursive` at 0.7 Mbit/s.
+
+**Cause.** Only a complete answer or a server's report counted as progress. Requests that share a link end together, and a report waits behind a large reply.
+
+**Fix.** The connection reports progress itself, to every call that asks for it, so stripes, listings, lookups and commits share one mechanism.
+A server names a request that has been arriving for 300 ms in its keep-alive pongs. A client notices a frame that has been arriving as long. Fast frames do not count, so a hung disk beside a busy connection still times out.
+Over TLS, the timeout of a write now bounds a pause, as on plain TCP, and not a batch of 272 KiB.
+
+**Limits.** A server of v0.5.0 names no request. A request must still arrive within 2 minutes. While slow replies keep arriving on a connection, a job's call to a hung disk of that server keeps waiting.
+
+**Cost.** One atomic increment for each frame, and one allocation for each fragment request of a job. No packet is added.
+
+**Test.** `TestJobWaitsWhileSlowLinkTransfersBytes`. All four cases of the tester's script pass.
