@@ -26,7 +26,8 @@ const (
 )
 
 // directoryTimeTable gives times to the directories outside of runs, for which the store has none. A time is never
-// before the last change of the entries: it is the present, unless a listing confirms the entries of an earlier time.
+// before a change of the entries that is older than directoryTimeAge: it has that age, unless a listing confirms
+// the entries of an earlier time.
 // Only a thread with an open handle keeps an unconfirmed time, since tar fails if that changes during its visit.
 type directoryTimeTable struct {
 	mutex   sync.Mutex
@@ -123,11 +124,12 @@ func (r *directoryRecord) isKnownSince(minTime time.Time) bool {
 func (t *directoryTimeTable) getTime(id namespace.ID, threadID uint32, list func() error) (_ time.Time, isShared bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	// Later changes need not be covered yet. With the present, Snakemake would find its inputs newer than its outputs.
+	minTime := time.Now().Add(-directoryTimeAge)
 	record := t.records[id]
 	if record == nil {
-		return time.Now(), true
+		return minTime, true
 	}
-	minTime := time.Now().Add(-directoryTimeAge)
 	if !record.isKnownSince(minTime) {
 		t.confirmEntries(record, list)
 	}
@@ -139,7 +141,7 @@ func (t *directoryTimeTable) getTime(id namespace.ID, threadID uint32, list func
 	case (len(record.handleCounts) == 0) && (t.records[id] == record):
 		delete(t.records, id)
 	}
-	return time.Now(), len(record.handleCounts) == 0
+	return minTime, len(record.handleCounts) == 0
 }
 
 // confirmEntries requires the mutex, and releases it while it waits.

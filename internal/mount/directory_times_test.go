@@ -43,7 +43,9 @@ func TestDirectoryTimeFollowsItsEntries(t *testing.T) {
 
 func TestUnconfirmedDirectoryHasThePresentTime(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
-		requirePresentTime := func() { require.WithinDuration(t, f.getRootTime(firstThreadID), time.Now(), 0) }
+		requirePresentTime := func() {
+			require.WithinDuration(t, f.getRootTime(firstThreadID), time.Now().Add(-directoryTimeAge), 0)
+		}
 		requirePresentTime()
 
 		f.listNames(fuse.FUSE_ROOT_ID)
@@ -64,7 +66,26 @@ func TestDirectoryTimeIsAnsweredInAnOutage(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.listNames(fuse.FUSE_ROOT_ID)
 		f.startOutage()
-		expected := time.Now().Add(2*directoryTimeAge + confirmationTimeout)
-		require.WithinDuration(t, expected, f.getRootTime(0), 0)
+		requestTime := time.Now().Add(2 * directoryTimeAge)
+		require.WithinDuration(t, requestTime.Add(-directoryTimeAge), f.getRootTime(0), 0)
+		require.Equal(t, confirmationTimeout, time.Since(requestTime))
+	})
+}
+
+// Snakemake touches the outputs of a job, and then fails if an input is newer.
+func TestUnconfirmedDirectoryIsOlderThanANewOutput(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		requireOlderTime := func() {
+			outputTime := time.Now().Add(-coarseClockLag)
+			time.Sleep(directoryTimeAge / 2)
+			out, status := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
+			require.Equal(t, fuse.OK, status)
+			require.True(t, out.ModTime().Before(outputTime))
+		}
+		requireOlderTime()
+
+		f.listNames(fuse.FUSE_ROOT_ID)
+		f.startOutage()
+		requireOlderTime()
 	})
 }

@@ -46,8 +46,12 @@ func runInCluster(t *testing.T, test func(f *fixture)) {
 
 // publishRun publishes one file, named "data".
 func (f *fixture) publishRun(prefix string) {
+	f.publishFile(prefix, testutil.GenerateBytes(testFileBytes))
+}
+
+func (f *fixture) publishFile(prefix string, content []byte) {
 	directory := f.TempDir()
-	require.NoError(f, os.WriteFile(filepath.Join(directory, "data"), testutil.GenerateBytes(testFileBytes), 0o644))
+	require.NoError(f, os.WriteFile(filepath.Join(directory, "data"), content, 0o644))
 	_, err := f.store.Publish(f.Context(), directory, testBucket, prefix, client.PublishOptions{})
 	require.NoError(f, err)
 }

@@ -571,6 +571,16 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A file could not be replaced where chmod is refused](trigger-stops-without-chmod.md)
 - [SIGTERM to a detached mount unmounted its successor](sigterm-unmounts-successor.md)
 - [A call in a mount failed with another job's timeout](late-call-inherits-timeout.md)
+- [The mount showed a removed run after a slow lookup](mount-cached-slow-lookups.md)
+- [A directory's time in a mount hid a new run](mount-directory-time-was-constant.md)
+- [A mount's inode numbers collided as doubles](mount-inode-numbers-collide.md)
+- [A mount's listings saturated a slow link](mount-listings-saturated-link.md)
+- [A mount's memory grew with open files and directories](mount-memory-grew-with-open-files.md)
+- [The mount reused slow replies beyond its guarantees](mount-reused-slow-replies.md)
+- [A mount's inputs were newer than new outputs, and three costs were too high](mount-review-of-times-and-costs.md)
+- [A mapped file could show uninitialized memory on an old kernel](mount-stored-uninitialized-pages.md)
+- [A mount's jobs waited in turn, survived SIGKILL, and lost their directories](mount-waits-in-an-outage.md)
+- [A mount's read-ahead left slow connections idle](mount-walk-left-slow-connections-idle.md)
 - [A background put committed after Ctrl-C](background-put-ignores-interrupt.md)
 - [A cancelled `GetFile` or `PutFile` opened its FIFO later](cancelled-call-opens-fifo.md)
 - [`Client.Close` left a `PutCommand` running, and hid an unknown outcome](close-leaves-calls-running.md)

@@ -14,3 +14,5 @@ No client can avoid a wait there without a lease that delays removals: a request
 
 **Tests.** `TestSlowRepliesDelayNoRemovalOfARun` and `TestKernelCachesNoSlowLookup`. `TestRefreshesDelayNoChange` no longer allows for a slow request.
 `TestSequentialReaderWaitsForFewRoundTrips` keeps its limits, at 100 ms in place of 200, where they required the stale answers.
+
+**Review.** A reviewer, a model, has read this, and fixed the [cost of deep paths](mount-review-of-times-and-costs.md).

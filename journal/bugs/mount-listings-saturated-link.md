@@ -8,3 +8,5 @@ Found by a tester, a model, before the release of [the change](../mount-round-tr
 If a small listing takes three quarters as long, the latency is the cause, and segments resume. The same run now takes 10 s and 5.7 MB, in one measurement.
 
 **Tests.** `TestSlowLinkListsSingleDirectories`, `TestSegmentsStayOnALinkWithALongRoundTrip`.
+
+**Review.** A reviewer, a model, has read this, and found no bug.

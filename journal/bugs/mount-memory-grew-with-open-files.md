@@ -23,3 +23,5 @@ In one run on a loaded machine, twelve jobs that each listed 100 directories too
 
 **Tests.** `TestIdleSequencesAreChargedToTheMemoryBudget`, `TestSequencesWithoutMemoryFetchFewBytesTwice`, `TestOpenFilesGiveUpTheirContentAndKeepTheirVersion`, `TestOpenFilesCountTowardTheLimitOfWalks`,
 `TestListingOfARunCopiesNoEntry`, `TestPackedListingsShareUnchangedChunks`, `TestTreeCacheKeepsTheWorkingSet`.
+
+**Review.** A reviewer, a model, has read this, and found that [small runs were undercounted](mount-review-of-times-and-costs.md).

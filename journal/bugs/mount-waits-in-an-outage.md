@@ -24,3 +24,5 @@ A placeholder node would give `O_PATH` and links wrong answers. `EINTR` for a re
 
 **Tests.** `TestWaitingJobsCanBeKilled`, `TestThreadsWaitConcurrentlyForOneName`, `TestRepeatedWalkIsNotDeferredAgain`, `TestWaitingThreadsShareTheLastReadOfAPage`, `TestFailedRevalidationKeepsTheDirectory`.
 The testers' scripts pass on Linux 7.3, and that of the working directory on User-Mode Linux 6.1.
+
+**Review.** A reviewer, a model, has read this, and tried 19 kinds of call with slow lookups and in an outage. It found no further bug, and added the remaining ones to the [known issues](../../docs/known-issues.md).

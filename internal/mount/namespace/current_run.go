@@ -77,7 +77,8 @@ func (n *Namespace) findManifest(prefix string, required freshness) (runState, e
 }
 
 func (n *Namespace) prefetchManifest(prefix string, required freshness) {
-	if isValidKey(prefix + runs.ManifestName) {
+	_, isObserved := n.currentManifests.findLatest(prefix, required)
+	if !isObserved && isValidKey(prefix+runs.ManifestName) {
 		n.currentManifests.prefetch(prefix, required, n.newManifestLoader(prefix))
 	}
 }
@@ -125,12 +126,20 @@ func newRunState(checker *runs.ManifestCheck, manifest objectio.ObjectInfo, clas
 
 // findEnclosingStates returns the states of the prefixes that begin path and have at least minLength bytes,
 // the outermost first.
-func findEnclosingStates(find runFinder, path string, minLength int, required freshness) ([]runState, error) {
+func (n *Namespace) findEnclosingStates(
+	find runFinder, path string, minLength int, required freshness,
+) ([]runState, error) {
 	prefixes := slices.Collect(runfence.ListDirectories(path))
 	prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return len(prefix) < minLength })
 	states := make([]runState, len(prefixes))
 	var group errgroup.Group
 	for index, prefix := range prefixes {
+		// Each element of a path repeats this for its ancestors.
+		latest, isObserved := n.currentManifests.findLatest(prefix, required)
+		if isObserved && (latest.class != runs.ManifestUndecided) {
+			states[index] = latest
+			continue
+		}
 		group.Go(func() (err error) {
 			states[index], err = find(prefix, required)
 			return err
@@ -141,7 +150,7 @@ func findEnclosingStates(find runFinder, path string, minLength int, required fr
 
 // findEnclosingRuns returns the runs of findEnclosingStates.
 func (n *Namespace) findEnclosingRuns(path string, minLength int, required freshness) ([]*runs.StoredRun, error) {
-	states, err := findEnclosingStates(n.findRunState, path, minLength, required)
+	states, err := n.findEnclosingStates(n.findRunState, path, minLength, required)
 	var found []*runs.StoredRun
 	for _, state := range states {
 		if state.run != nil {

@@ -3,6 +3,7 @@ package namespace
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
 func (f *fixture) getContentBytes() int64 {
@@ -79,7 +81,7 @@ func useLargeTree(cache *treeCache, index int, links []runs.ManifestLink) (_ *tr
 }
 
 func TestTreeCacheKeepsTheWorkingSet(t *testing.T) {
-	links := make([]runs.ManifestLink, maxCachedEntryCount/4)
+	links := make([]runs.ManifestLink, maxCachedEntryCount/4-treeOverheadEntryCount)
 	synctest.Test(t, func(t *testing.T) {
 		var cache treeCache
 		countEntries := func() int {
@@ -111,5 +113,35 @@ func TestTreeCacheKeepsTheWorkingSet(t *testing.T) {
 		require.Equal(t, maxCachedEntryCount, countEntries())
 		found, _ := useLargeTree(&cache, 0, links)
 		require.Same(t, listed, found)
+	})
+}
+
+func TestTreeCacheCountsTheOverheadOfSmallRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache treeCache
+		const maxTreeCount = maxCachedEntryCount / treeOverheadEntryCount
+		for index := range maxTreeCount + 1 {
+			useLargeTree(&cache, index, nil)
+		}
+		require.Equal(t, maxTreeCount, cache.recency.Len())
+	})
+}
+
+// It is not parallel, since AllocsPerRun counts the allocations of all goroutines.
+func TestObservedAncestorsNeedNoGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const depth = 128
+		n := &Namespace{}
+		path, required := strings.Repeat("a/", depth), allowAge(maxNameAge, 0)
+		loadAbsence := func() (runState, error) { return runState{class: runs.ManifestOrdinaryFile}, nil }
+		for prefix := range runfence.ListDirectories(path) {
+			_, err := n.currentManifests.observe(prefix, required, loadAbsence)
+			require.NoError(t, err)
+		}
+		require.Less(t, testing.AllocsPerRun(10, func() {
+			enclosingRuns, err := n.findEnclosingRuns(path, 0, required)
+			require.NoError(t, err)
+			require.Empty(t, enclosingRuns)
+		}), float64(depth/4))
 	})
 }

@@ -98,6 +98,17 @@ func (c *observationCache[Value]) observe(key string, required freshness, load f
 	return k.latest.value, k.latest.err
 }
 
+// findLatest returns the value that observe would return without waiting.
+func (c *observationCache[Value]) findLatest(key string, required freshness) (_ Value, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	k := c.keys[key]
+	if (k == nil) || !k.latest.satisfies(required) || (k.latest.err != nil) {
+		return *new(Value), false
+	}
+	return k.latest.value, true
+}
+
 // prefetch starts the load that a following observe would start.
 func (c *observationCache[Value]) prefetch(key string, required freshness, load func() (Value, error)) {
 	c.mutex.Lock()

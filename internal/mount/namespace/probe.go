@@ -114,7 +114,7 @@ func (n *Namespace) findListedRun(prefix string, entries []objectio.ListEntry) (
 		if (index > 0) && !runfence.IsManifestKey(entry.Key) {
 			continue
 		}
-		states, err := findEnclosingStates(n.findDirectoryState, entry.Key, len(prefix), required)
+		states, err := n.findEnclosingStates(n.findDirectoryState, entry.Key, len(prefix), required)
 		if err != nil {
 			return "", err
 		}

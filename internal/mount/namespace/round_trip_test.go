@@ -305,3 +305,19 @@ func TestSegmentsStayOnALinkWithALongRoundTrip(t *testing.T) {
 	cost.recordListing(10, time.Second)
 	require.True(t, cost.allowsSegments())
 }
+
+func TestWalksThatSkipMostFilesFetchLess(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		const fileBytes = minFileAheadBytes
+		paths := f.publishDirectories("42", 100, fileBytes)
+		f.requireAbsent("42/absent")
+		initialBytes := f.objects.GetReadBytes()
+		for index, path := range paths {
+			if index%100 < 10 {
+				f.requireReadable(f.requireEntry("42/" + path))
+			}
+		}
+		time.Sleep(walkIdleTimeout + 2*idleFileTimeout)
+		require.Less(t, int(f.objects.GetReadBytes()-initialBytes)/fileBytes, len(paths)/2)
+	})
+}

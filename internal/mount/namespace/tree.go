@@ -99,8 +99,9 @@ func (t *tree) getFileEntry(index int) Entry {
 	return root.newEntry(treeChild{name: t.manifest.Files[index].GetLocalPath(), index: int32(index)})
 }
 
+// countEntries includes treeOverheadEntryCount.
 func (t *tree) countEntries() int {
-	return len(t.manifest.Files) + len(t.manifest.Links) + len(t.directories)
+	return treeOverheadEntryCount + len(t.manifest.Files) + len(t.manifest.Links) + len(t.directories)
 }
 
 // layer is the part that one run contributes to a directory.

@@ -14,6 +14,8 @@ import (
 const (
 	maxCachedEntryCount = 2_000_000
 	minCachedTreeCount  = 4
+	// treeOverheadEntryCount is the fixed size of a cached tree, in entries.
+	treeOverheadEntryCount = 8
 )
 
 // A tree that is needed again within treeIdleTimeout of its eviction belongs to the working set of concurrent jobs.

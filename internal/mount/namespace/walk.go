@@ -16,6 +16,8 @@ const (
 	// the file's size or minCreditedBytes. So it reaches its limit in three rounds, and wastes at most that multiple.
 	walkGrowthFactor = 16
 	minCreditedBytes = 32 << 10
+	// sparseGrowthFactor applies instead while the walks of a run have skipped more fetched files than they have read.
+	sparseGrowthFactor = 2
 	// Between these limits, a walk holds what it reads in walkAheadDuration, so its fetches suit a slow link too.
 	walkAheadDuration = 20 * time.Second
 	minWalkBytes      = 2 << 20
@@ -111,7 +113,7 @@ func (w *walk) continuesWith(file *File) bool {
 }
 
 // consumeFile makes file the latest one.
-func (w *walk) consumeFile(file *File) {
+func (w *walk) consumeFile(file *File, growthFactor int) {
 	readBytes := w.latest.readBytes.Load()
 	if w.latest.entry.Size > 0 {
 		w.isCached = readBytes == 0
@@ -125,8 +127,8 @@ func (w *walk) consumeFile(file *File) {
 	if isWhole && w.isNearLatest(file) {
 		w.wholeFileCount++
 		if w.wholeFileCount > 1 {
-			w.creditFileCount += walkGrowthFactor
-			w.creditBytes += walkGrowthFactor * max(getAheadBytes(w.latest), minCreditedBytes)
+			w.creditFileCount += growthFactor
+			w.creditBytes += int64(growthFactor) * max(getAheadBytes(w.latest), minCreditedBytes)
 		}
 	}
 	w.latest = file
@@ -170,7 +172,7 @@ func (n *Namespace) advanceWalk(file *File) {
 	if file.entry.fileIndex == w.latest.entry.fileIndex {
 		return
 	}
-	w.consumeFile(file)
+	w.consumeFile(file, table.selectGrowthFactor(getRunID(file.entry.run)))
 	if w.fetchStartedAt.IsZero() && (w.creditFileCount > 0) {
 		w.fetchStartedAt = time.Now()
 	}
@@ -217,6 +219,22 @@ func (n *Namespace) extendWalk(w *walk, t *tree, shareBytes int64) (added []*Fil
 		}
 	}
 	return added
+}
+
+// selectGrowthFactor requires the mutex. A program that jumps beyond the files ahead starts another walk,
+// so all walks of the run count.
+func (t *walkTable) selectGrowthFactor(runID ID) int {
+	skippedCount, wholeFileCount := 0, 0
+	for _, w := range t.walks {
+		if getRunID(w.latest.entry.run) == runID {
+			skippedCount += len(w.skipped.files)
+			wholeFileCount += w.wholeFileCount
+		}
+	}
+	if skippedCount > wholeFileCount {
+		return sparseGrowthFactor
+	}
+	return walkGrowthFactor
 }
 
 // enforceShares requires the mutex. It returns the bytes that each walk may hold, and releases the files beyond them.
