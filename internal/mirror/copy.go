@@ -269,6 +269,8 @@ func (it *item) getStreamWeight() int64 {
 func (m *Mirror) copySingles(ctx context.Context, items []*item) error {
 	// The short copies come first, and have their own budget, so that they never wait for a long one.
 	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(a.getStreamWeight(), b.getStreamWeight()) })
+	// A recovery of the target can leave every item unreadable there.
+	ctx = objectio.WithSharedReadTimeout(ctx)
 	group, startContext := errgroup.WithContext(ctx)
 	for _, it := range items {
 		weight, budget := it.getStreamWeight(), m.shortStreamBudget

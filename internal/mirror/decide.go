@@ -104,6 +104,13 @@ func (m *Mirror) restoreReclaimedContent(ctx context.Context, c *change) (err er
 	if (err != nil) || (c.difference != differsInStamp) {
 		return err
 	}
+	return m.rewriteIfReclaimed(ctx, c)
+}
+
+func (m *Mirror) rewriteIfReclaimed(ctx context.Context, c *change) error {
+	if !c.object.mayBeReclaimed {
+		return nil
+	}
 	isReclaimed, err := m.target.isReclaimed(ctx, c.object)
 	if isReclaimed {
 		c.action = writeObject
@@ -120,7 +127,7 @@ func (m *Mirror) compareWithOriginal(ctx context.Context, c *change, originalVer
 	if (c.object.Version == originalVersion) && !maps.Equal(c.source.Tags, c.object.Tags) {
 		// Either site may have changed them.
 		c.action, c.difference = updateAttributes, differsInAttributes
-		return nil
+		return m.rewriteIfReclaimed(ctx, c)
 	}
 	// A copy from which a failback has restored a lost version must stop counting as the only one.
 	needsStamp := m.options.AdoptsEqualObjects

@@ -1,8 +1,11 @@
 package mirror_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +13,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/mirror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 func (s *site) undeleteVersion(key string, versionID client.VersionID) {
@@ -148,15 +157,7 @@ func TestFailbackRestoresContentThatWasReclaimedBeforeRecovery(t *testing.T) {
 		intactBytes := siteA.MeasureStorageBytes()
 		siteA.putText("reclaimed", content)
 		requireCatchUp(siteA, siteB, mirror.Options{})
-		restore := siteA.recoverFromBackup()
-		siteA.deleteKey("reclaimed")
-		siteA.WaitUntil(10*time.Minute, func() error {
-			if siteA.MeasureStorageBytes() > intactBytes+int64(len(content))/4 {
-				return errors.New("the fragments are not reclaimed")
-			}
-			return nil
-		})
-		restore()
+		siteA.restoreWithoutFragments(intactBytes+int64(len(content))/4, "reclaimed")
 		require.EqualValues(t, 1, requireCatchUp(siteB, siteA, mirror.Options{}).CopiedObjectCount)
 		siteA.requireText("reclaimed", content)
 	})
@@ -252,12 +253,7 @@ func TestFailbackWritesNoManifestBesideReclaimedFiles(t *testing.T) {
 		siteA.deleteKey("42/manifest.json")
 		restore := siteA.recoverFromBackup()
 		siteA.removeRun("42")
-		siteA.WaitUntil(10*time.Minute, func() error {
-			if siteA.MeasureStorageBytes() > emptyBytes+400_000 {
-				return errors.New("the fragments are not reclaimed")
-			}
-			return nil
-		})
+		siteA.waitForStorageBytes(emptyBytes + 400_000)
 		directory := siteA.publishFiles("42", files)
 		requireCatchUp(siteA, siteB, mirror.Options{})
 		restore()
@@ -265,5 +261,117 @@ func TestFailbackWritesNoManifestBesideReclaimedFiles(t *testing.T) {
 		shareIndex := int(xxh3.HashString("42/manifest.json") % shareCount)
 		requireCatchUp(siteB, siteA, mirror.Options{ShareIndex: shareIndex, ShareCount: shareCount})
 		siteA.requireRun("42", directory)
+	})
+}
+
+// restoreWithoutFragments removes the keys and waits for their space, and then restores a backup that has them.
+func (s *site) restoreWithoutFragments(maxStorageBytes int64, keys ...string) {
+	restore := s.recoverFromBackup()
+	for _, key := range keys {
+		s.deleteKey(key)
+	}
+	s.waitForStorageBytes(maxStorageBytes)
+	restore()
+}
+
+func (s *site) waitForStorageBytes(maxBytes int64) {
+	s.WaitUntil(10*time.Minute, func() error {
+		if s.MeasureStorageBytes() > maxBytes {
+			return errors.New("the fragments are not reclaimed")
+		}
+		return nil
+	})
+}
+
+func TestFailbackRestoresReclaimedContentWithOtherTags(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates a read lease and the timeout of a read")
+	}
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		content, emptyBytes := generateContent(1<<20), siteA.MeasureStorageBytes()
+		siteA.putText("mutable", content)
+		siteA.publishFiles("42", map[string]string{"a": content})
+		siteA.deleteKey("42/manifest.json")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		keys, tags := []string{"42/a", "mutable"}, map[string]string{"qc": "passed"}
+		siteA.restoreWithoutFragments(emptyBytes+int64(len(content))/2, keys...)
+		for _, key := range keys {
+			require.NoError(t, siteB.SetTags(t.Context(), bucket, key, tags))
+		}
+		requireConflicts(siteB, siteA, mirror.Options{}, keys...)
+		requireCatchUp(siteB, siteA, mirror.Options{ReplacesConflicts: true})
+		for _, key := range keys {
+			siteA.requireText(key, content)
+			require.Equal(t, tags, siteA.statKey(key).Tags)
+		}
+	})
+}
+
+func TestFailbackWaitsOnceForManyReclaimedObjects(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates a read lease and the timeout of a read")
+	}
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		const fileCount, fileBytes = 800, 40_000
+		files, keys, emptyBytes := map[string]string{}, []string{}, siteA.MeasureStorageBytes()
+		for index := range fileCount {
+			files[fmt.Sprint(index)] = generateContent(fileBytes)
+			keys = append(keys, fmt.Sprint("42/", index))
+		}
+		siteA.publishFiles("42", files)
+		siteA.deleteKey("42/manifest.json")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteA.restoreWithoutFragments(emptyBytes+fileCount*fileBytes/4, keys...)
+		startTime := time.Now()
+		require.EqualValues(t, fileCount, requireCatchUp(siteB, siteA, mirror.Options{}).CopiedObjectCount)
+		require.Less(t, time.Since(startTime), 90*time.Second, "simulated time")
+	})
+}
+
+// recoverLostCommit rolls a write of key back on a majority, and recovers its shard from the server that has it.
+func (s *site) recoverLostCommit(key string) {
+	router := s.NewNodeRouter("operator")
+	view, err := router.WaitForView(s.t.Context(), 1)
+	require.NoError(s.t, err)
+	holder := s.GetLeader(protocol.ComputeShardID(view.BucketByName(bucket).Id, key, view.Settings().ShardCount))
+	others := slices.DeleteFunc(s.ListNodes(config.RoleMetadata), func(node *simcluster.Node) bool {
+		return node == holder
+	})
+	others[1].PowerOff()
+	time.Sleep(time.Minute)
+	oldDisks := map[*simcluster.Node]*filesystem.Memory{}
+	for _, node := range append(s.ListNodes(config.RoleStorage), others[0]) {
+		oldDisks[node] = node.GetFileSystem().Clone()
+	}
+	s.putText(key, "rolled back")
+	time.Sleep(200 * time.Millisecond)
+	s.putText(key, "rolled back too")
+	holder.PowerOff()
+	for node, disk := range oldDisks {
+		node.ReplaceDisk(disk)
+	}
+	for _, node := range append(slices.Collect(maps.Keys(oldDisks)), others[1]) {
+		require.NoError(s.t, node.Start())
+	}
+	time.Sleep(20 * time.Second)
+	require.NoError(s.t, holder.Start())
+	time.Sleep(20 * time.Second)
+	require.NoError(s.t, recovery.RecoverGroups(s.t.Context(), recovery.Options{
+		Router: router, Addresses: slices.Clone(holder.Config.MetadataAddresses),
+		CheckRuns: func(context.Context, *routing.Router) error { return nil },
+	}))
+}
+
+// Such a recovery does not know the index at which the two histories began to differ.
+func TestFailbackAfterLostCommitsRestoresNoDeletedObject(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		siteA.putText("deleted", "1")
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		siteA.recoverLostCommit("deleted")
+		siteA.deleteKey("deleted")
+		requireConflicts(siteB, siteA, mirror.Options{}, "deleted")
+		require.Empty(t, siteA.listKeys())
+		requireCatchUp(siteB, siteA, mirror.Options{ReplacesConflicts: true})
+		siteA.requireText("deleted", "1")
 	})
 }

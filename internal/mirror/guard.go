@@ -29,6 +29,8 @@ var (
 	errLaterAtTarget   = fmt.Errorf("%w: the target has a later version than the run lists", errConflict)
 	errSourceIsOlder   = fmt.Errorf("%w: the target has a version that a recovery of the source may have lost",
 		errConflict)
+	errMissingOriginal = fmt.Errorf("%w: the target has deleted the original of this copy, or a recovery has lost it",
+		errConflict)
 )
 
 // maxManifestReadCount bounds the manifests that one checkReplaceable reads at a time.

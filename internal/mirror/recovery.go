@@ -113,7 +113,8 @@ func (r *recoveryCheck) checkNotAtRisk(object targetObject) error {
 }
 
 // checkOriginalIsLost concerns a key that the target lacks. It fails with errDeletedOriginal if source is a copy of the
-// target's own version, unless a recovery of the target has lost that.
+// target's own version, unless a recovery of the target has lost that. It fails with errMissingOriginal if that is
+// unknown.
 func (r *recoveryCheck) checkOriginalIsLost(source objectio.ObjectInfo) error {
 	m := r.mirror
 	originalVersion := m.getOriginalVersion(source)
@@ -131,10 +132,18 @@ func (r *recoveryCheck) checkOriginalIsLost(source objectio.ObjectInfo) error {
 		}
 		return versions, err
 	}
-	search := recoverySearch{r, view, isLostVersion, m.visitSourceManifest, lookUpVersions}
+	objection := errDeletedOriginal
+	isKnownLost := func(view *clustermap.View, bucket, key string, version uint64) bool {
+		if (version != 0) && findRecovery(view, bucket, key).IsEntryLossUnknown(version) {
+			objection = errMissingOriginal
+			return false
+		}
+		return isLostVersion(view, bucket, key, version)
+	}
+	search := recoverySearch{r, view, isKnownLost, m.visitSourceManifest, lookUpVersions}
 	isLost, err := search.findAffectedVersion(source.Key, originalVersion)
 	if (err == nil) && !isLost {
-		return errDeletedOriginal
+		return objection
 	}
 	return err
 }
@@ -142,7 +151,7 @@ func (r *recoveryCheck) checkOriginalIsLost(source objectio.ObjectInfo) error {
 // findReclaimedObjects reports for each of objects whether a recovery of the target has left it without its fragments.
 func (m *Mirror) findReclaimedObjects(ctx context.Context, objects []targetObject) ([]bool, error) {
 	isReclaimed := make([]bool, len(objects))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(objectio.WithSharedReadTimeout(ctx))
 	group.SetLimit(maxRequestCount)
 	for index, object := range objects {
 		if object.mayBeReclaimed {

@@ -11,8 +11,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
-// After the key a/x, MinIO also counts the keys below a-b/ toward its page, and may then report the end of the listing
-// too early. So an end counts only after a key without a slash beyond the prefix.
+// After the key a/x, MinIO also counts the keys below a-b/ toward its page. It then stops too early, appends up to one
+// later object of each enclosing directory, and may report the end of the listing. So the last objects of a page and
+// an end count only after a key without a slash beyond the prefix.
 
 // listedPage holds consecutive objects, with decoded keys.
 type listedPage struct {
@@ -43,13 +44,30 @@ func (t *s3Target) listKeys(ctx context.Context, prefix string) iter.Seq2[string
 // listPage returns the first objects of prefix after startKey, which may be "".
 func (t *s3Target) listPage(ctx context.Context, prefix, startKey string) (listedPage, error) {
 	page, err := t.fetchPage(ctx, prefix, startKey)
-	if (err != nil) || page.isTruncated || !strings.Contains(strings.TrimPrefix(startKey, prefix), "/") {
+	if (err != nil) || !strings.Contains(strings.TrimPrefix(startKey, prefix), "/") {
 		return page, err
+	}
+	page.dropLastObjects(prefix, startKey)
+	if page.isTruncated && (len(page.objects) > 0) {
+		return page, nil
 	}
 	next, err := t.searchDirectories(ctx, prefix, max(startKey, page.lastKey))
 	page.objects = append(page.objects, next.objects...)
 	page.lastKey, page.isTruncated = next.lastKey, len(next.objects) > 0
 	return page, err
+}
+
+// dropLastObjects drops those that may follow a gap: one for each level of directories beyond prefix.
+func (p *listedPage) dropLastObjects(prefix, startKey string) {
+	slashCount := strings.Count(startKey, "/")
+	for _, object := range p.objects {
+		slashCount = max(slashCount, strings.Count(*object.Key, "/"))
+	}
+	levelCount := slashCount - strings.Count(prefix, "/")
+	p.objects, p.lastKey = p.objects[:max(len(p.objects)-levelCount, 0)], ""
+	for _, object := range p.objects {
+		p.lastKey = max(p.lastKey, *object.Key)
+	}
 }
 
 // searchDirectories lists the directory of key and then each enclosing one, until one has objects after key.

@@ -66,17 +66,27 @@ func (r *Recovery) ListLineage(startsAtConfirmed bool) (lineage []*Recovery) {
 
 // MayHaveLostEntry reports whether the history that continues after r, which may be nil, may lack the entry that was
 // committed at index. It knows no recovery before one by v0.5.0.
-func (r *Recovery) MayHaveLostEntry(index uint64) bool {
+func (r *Recovery) MayHaveLostEntry(index uint64) bool { return r.findOmittingRecovery(index) != nil }
+
+// IsEntryLossUnknown reports whether MayHaveLostEntry holds only because a recovery has recorded no source position.
+// After lost commits, two histories use the indexes of the surveyed logs.
+func (r *Recovery) IsEntryLossUnknown(index uint64) bool {
+	recovery := r.findOmittingRecovery(index)
+	return (recovery != nil) && (recovery.SourceIndex == 0) && (index <= recovery.SurveyedIndex)
+}
+
+// findOmittingRecovery returns the latest recovery of the lineage whose source may lack the entry at index, or nil.
+func (r *Recovery) findOmittingRecovery(index uint64) *Recovery {
 	for _, recovery := range r.ListLineage(false) {
 		if index >= recovery.FirstIndex {
-			return false
+			return nil
 		}
 		isOverwritten := (recovery.FirstOverwrittenIndex != 0) && (index >= recovery.FirstOverwrittenIndex)
 		if isOverwritten || (index > recovery.SourceIndex) {
-			return true
+			return recovery
 		}
 	}
-	return false
+	return nil
 }
 
 // FormatName returns BUCKET/KEY, with the ID of a retained version.

@@ -368,6 +368,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A re-coding or the rebuild of a zone filled the disks](background-work-fills-cluster.md)
 - [One failed link kept aborted space, and stopped repairs](failed-link-keeps-aborted-space.md)
 - [A repair kept the space of a packed file that never committed](repair-delays-aborted-pack-member.md)
+- [A packed file that never committed keeps its space while too few machines are up (open)](aborted-pack-member-needs-stripe-of-machines.md)
 - [A leader that restarted every two minutes never compacted a pack](restarts-postpone-compaction.md)
 - [A drain moved replicas onto servers in maintenance](drain-moves-replicas-into-maintenance.md)
 - [The control leader's own faults marked healthy servers as lost](one-view-marks-servers-down.md)
@@ -607,6 +608,9 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A mirror replaced the only copy of a version that a recovery had lost](mirror-overwrites-lost-version.md)
 - [A run that was failed back was never deleted or replaced](mirror-keeps-failed-back-run.md)
 - [A failback wrote a manifest beside unreadable files](mirror-manifest-precedes-reclaimed-files.md)
+- [A failback after lost commits restored deleted objects](failback-restores-deleted-after-lost-commits.md)
+- [A failback set only the tags of an unreadable object](failback-tags-unreadable-original.md)
+- [A failback waited 30 s for each 192 unreadable objects](failback-waits-for-each-unreadable-object.md)
 - [A key of an S3 target went back to an older version](mirror-rewrite-keeps-etag.md)
 - [A sweep deleted a current copy in MinIO](mirror-sweep-deletes-newer-copy.md)
 - [A delayed overwrite broke a run in an S3 store](mirror-late-overwrite-breaks-run.md)

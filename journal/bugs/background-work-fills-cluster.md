@@ -21,3 +21,5 @@ A shard knows only its own remainder, and multiplies it by the shard count. A sh
 **Cost.** A large repair that would fit into the last 5% now pauses, so its stripes stay degraded until the operator adds or frees space. Each background write costs a `statfs` and a goroutine. Puts pay nothing. A storage server of v0.5.0 ignores the reserve.
 
 **Tests.** `TestRecodingOfRetainedVersionsThatCannotFitIsRefused`, `TestRebuildOfZoneLeavesSpaceForPuts`, `TestRecodingThatDoesNotFitLeavesSpaceForPuts`, `TestRecodingThatFreesSpaceLeavesSpaceForPutsMeanwhile`. `TestSmallRepairEndsOnNearlyFullCluster` excludes a fixed reserve.
+
+A reviewer (a model) has read the fix and repeated its reproduction, and found no defect.

@@ -7,3 +7,5 @@ Found by a tester (a model). `--cache-size 1,5MiB` gave 15 MiB.
 **Fix.** A size with a comma is refused. Accepting groups of three digits would leave `1,500MiB` ambiguous.
 
 **Test.** `TestSizeWithCommaIsRefused`.
+
+A reviewer (a model) has read the fix, and found no defect.

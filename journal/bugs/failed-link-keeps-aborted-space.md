@@ -11,3 +11,5 @@ Found by a tester (a model). With the link between one metadata server and one s
 **Cost.** None without a fault, whatever the number of clients or shards. A dead server is marked down before the 10 s end. While the control group is down it is not, and each metadata server then tries at most one tunnel a second for each dead server with queued work.
 
 **Tests.** `TestDeletesReachStorageServerWithoutLinkToTheLeader`, `TestRepairReachesStorageServerWithoutLinkToTheLeader`, `TestOnlyNodesGetTunnelsToStorageServers`.
+
+A reviewer (a model) has read the fix, and found no defect. Packs were also rewritten across a failed link between two of six storage servers.

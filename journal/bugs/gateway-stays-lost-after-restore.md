@@ -11,3 +11,5 @@ Found by a tester (a model). It answered 503 until its restart. A storage server
 **Cost.** In an outage of all metadata servers, each of about ten witnesses gets one small request from each node every 5 s. Clients do not poll: they lack the node credential, and need a new configuration.
 
 **Test.** `TestRunningNodesFindMetadataServersThatARestoreHasMoved`.
+
+A reviewer (a model) has read the fix and repeated its reproduction, and found no defect.

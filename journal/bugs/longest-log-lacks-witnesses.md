@@ -11,3 +11,5 @@ Found by a tester (a model). A leader crashed when only one follower had its las
 **Cost.** None while the links work. A server without them opens one tunnel to each witness.
 
 **Test.** `TestVoterWithoutLinksToTheWitnessesBlocksNoElection`.
+
+A reviewer (a model) has read the fix and repeated its reproduction, and found no defect.

@@ -6,6 +6,8 @@ Found by a tester (a model), without a fault. Beside `run-42-repeat` with 1,200 
 
 **Fix.** The end of a listing counts only if its start key has no slash beyond the prefix. Otherwise the mirror lists the key's directory and each enclosing one. A lookup lists only the common directory of its keys. And no listing shows the absence of a key that the process has created, or has been refused for its existence.
 
+**Second fix.** A reviewer (a model) found that such a page can also have a gap. After it has stopped, MinIO appends one later object of each enclosing directory, such as `samples.csv` after the runs. The listing continued from there, and a sweep still left the run. So the mirror drops one object from the end of such a page for each level of directories. Listings of 46 trees, 25 of them random, then matched their keys.
+
 **Cost.** Up to two requests for each level of directories, at the end of a listing, and 16 bytes or so for each of up to a million created keys.
 
-**Tests.** `TestMirrorToMinIOBesideRunWithLongerName`, `TestMirrorToMinIOBelowDeletedKey`.
+**Tests.** `TestMirrorToMinIOBesideRunWithLongerName`, `TestMirrorToMinIOBeforeObjectAfterRuns`, `TestMirrorToMinIOBelowDeletedKey`.

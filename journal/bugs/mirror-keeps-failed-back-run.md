@@ -9,3 +9,5 @@ Found by a tester (a model), and caused by the guard that keeps the manifest of 
 **Limit.** If only other shards were recovered, nothing orders the manifest and that recovery. Such a copy is kept and counted.
 
 **Test.** `TestRunThatWasFailedBackIsDeletedLikeAnyOther`.
+
+A reviewer (a model) has read the fix and repeated its reproduction, and found no defect.

@@ -9,3 +9,5 @@ Found by a tester (a model). A restore had left the files of a removed run witho
 **Cost.** One small read for each such file, and only when a manifest is to be written.
 
 **Test.** `TestFailbackWritesNoManifestBesideReclaimedFiles`.
+
+A reviewer (a model) has read the fix, and made its reads [share their timeout](failback-waits-for-each-unreadable-object.md).

@@ -13,3 +13,5 @@ Found by a tester (a model). A leader crashed with uncommitted entries, the othe
 **Cost.** A few bytes in the map for each recovered shard.
 
 **Tests.** `TestRecoveryRecordsVersionsAtOverwrittenIndexesAsLost`, `TestWriteAfterTwoRecoveriesReplacesNoLostVersion`.
+
+A reviewer (a model) has read the fix, and found that [lost commits need another rule](failback-restores-deleted-after-lost-commits.md).

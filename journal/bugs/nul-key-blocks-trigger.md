@@ -7,3 +7,5 @@ Found by a tester (a model). A key with a create grant copied a run through S3 t
 **Fix.** That one error skips the run, with an error in the log. An escaped key was rejected: it could name another run, and no argument of `download` can hold the real one.
 
 **Test.** `TestKeyWithNULBlocksNoLaterRun`.
+
+A reviewer (a model) has read the fix and repeated its reproduction, and found no defect.

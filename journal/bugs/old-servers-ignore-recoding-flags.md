@@ -7,3 +7,5 @@ Found by a tester (a model). `bucket update --coding` had no effect, and `settin
 **Fix.** The client refuses both below revision 4.
 
 **Test.** `TestClientRefusesRecodingBeforeRevision4`.
+
+A reviewer (a model) has read the fix, and found no defect.

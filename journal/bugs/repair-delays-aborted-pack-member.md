@@ -11,3 +11,5 @@ Found by a tester (a model). While a lost server was repaired, which takes hours
 **Cost.** Each shard reads its rows of sparse packs twice in half a read lease instead of once. Such a rewrite shares `repair_rate` with the repair, one fragment at a time.
 
 **Test.** `TestAbortedFileOfPackIsReclaimedDuringRepair`. It replaces `TestPackWithAbortedSpanIsDueAtOnce`, whose predicate no longer sees these packs.
+
+A reviewer (a model) has read the fix, and found that [an outage still delays such a pack](aborted-pack-member-needs-stripe-of-machines.md).

@@ -9,3 +9,5 @@ Found by a tester (a model). The dead space of its shards stayed, although their
 **Cost.** One scan of the sparse packs for each election.
 
 **Test.** `TestPackIsCompactedDespiteRestartsOfItsLeader`.
+
+A reviewer (a model) has read the fix and repeated its reproduction, and found no defect.

@@ -7,3 +7,5 @@ Found by a tester (a model). `watch --json --exec ... | head -n 1` delivered one
 **Fix.** A trigger with `--json` uses them too. It finishes a delivery in progress and saves its cursor first. It handles SIGPIPE instead of ignoring it, since its command would inherit that.
 
 **Test.** `TestTriggerEndsWithTheReaderOfItsOutputAndSavesItsCursor`.
+
+A reviewer (a model) has read the fix, and found no defect.

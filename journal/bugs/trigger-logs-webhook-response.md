@@ -7,3 +7,5 @@ Found by a tester (a model). A header line without a colon appeared in the log, 
 **Fix.** Once a byte of the response has arrived, a fixed text replaces the transport's error. The transport had also logged the stray body of an idle connection, and there is none since each try has its own.
 
 **Test.** `TestWebhookErrorQuotesNoMalformedResponse`.
+
+A reviewer (a model) has read the fix, and found no defect.

@@ -7,3 +7,5 @@ Found by a tester (a model). A trigger exited at the second save of its cursor, 
 **Fix.** If that fails and the group needed no change, the replacement is created again with the final mode. Nothing has been written by then. It still fails if the umask excludes that mode.
 
 **Test.** `TestWriteFileKeepsModeOnFileSystemWithoutChmod`.
+
+A reviewer (a model) has read the fix, and found no defect.

@@ -123,6 +123,22 @@ func TestMirrorToMinIOBesideRunWithLongerName(t *testing.T) {
 	}
 }
 
+// MinIO appends the object after the runs to the page that it has cut short, which then has a gap.
+func TestMirrorToMinIOBeforeObjectAfterRuns(t *testing.T) {
+	m := startMinIOTarget(t)
+	for index := range 1200 {
+		m.writeFile(fmt.Sprintf("tiles/%04d", index), []byte("tile"))
+	}
+	for _, name := range []string{"run-42-repeat", "run-42"} {
+		m.cluster.RunSuccessfully("publish", filepath.Join(m.directory, "tiles"), m.bucket+"/"+name)
+	}
+	m.cluster.RunSuccessfully("put", m.writeFile("samples.csv", []byte("samples")), m.bucket+"/samples.csv")
+	m.runMirror(0)
+	m.cluster.RunSuccessfully("rm", "--recursive", m.bucket+"/run-42")
+	m.mirrorDeletes()
+	require.Empty(t, m.mc.run("ls", "--recursive", m.getPath("run-42/")))
+}
+
 // MinIO lists no key below one that has a delete marker.
 func TestMirrorToMinIOBelowDeletedKey(t *testing.T) {
 	m := startMinIOTarget(t)
