@@ -89,6 +89,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Losing a metadata majority](majority-loss.md)
 - [Online recovery, and the cost of five replicas](online-recovery.md)
 - [One small witness group](witness-group.md)
+- [Which outages the witnesses cannot avoid](witness-limits.md)
 - [Zones, and the choice of witnesses](zones.md)
 - [Running beside the previous release only](previous-release-only.md)
 - [Refusing releases before v0.4.0](minimum-release.md)

@@ -30,7 +30,7 @@ Both goals fit in a larger group. With n members, n/2 − 1 may be down. Two dom
 So the rule is now a ranking of groups. For each size and level, the limits per domain are nested, and a greedy choice is optimal. A property test compares the result with every subset of up to 13 servers.
 A choice among 1,000 servers takes 2 ms on a loaded machine. With one server down, that is the whole cost, apart from the transfer that replaces a member.
 
-It ends the outage in which a rack failed just after another had returned or during its maintenance, if the two that stayed up have m + 2 machines each. With two domains no quorum can survive the loss of either.
+It ends the outage in which a rack failed just after another had returned or during its maintenance, if the two that stayed up have m + 2 machines each. With two domains no quorum can survive the loss of either, so [one is primary](bugs/two-racks-lose-witness-quorum.md).
 
 ## What failed
 

@@ -160,7 +160,9 @@ func (a *application) newInitCommand() *cobra.Command {
 func predictSurvival(nodes inventory.Inventory) survival.Assessment {
 	nodesByRole := map[string][]*protocol.Node{}
 	for _, server := range nodes.Servers {
-		nodesByRole[server.Role] = append(nodesByRole[server.Role], server.ToProto())
+		node := server.ToProto()
+		node.Revision = protocol.LatestRevision
+		nodesByRole[server.Role] = append(nodesByRole[server.Role], node)
 	}
 	genesis := control.NewGenesis(nodes.Settings.ToProto(), nodesByRole[config.RoleMetadata], new(protocol.AccessKey))
 	return survival.ProjectGenesis(genesis, nodesByRole[config.RoleStorage]).Assess()

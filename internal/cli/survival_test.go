@@ -35,3 +35,37 @@ func TestInitPredictsWhatTheLossOfAZoneLeaves(t *testing.T) {
 		}, predictSurvival(nodes).ListLines())
 	}
 }
+
+func TestInitNamesWhatStopsTheCluster(t *testing.T) {
+	for _, testCase := range []struct {
+		dataCount, rackLimit        uint32
+		storageRacks, metadataRacks string
+		expectedLine                string
+	}{
+		{2, 2, "aaaabbbb", "abb", `the loss of a rack: no, since a metadata group would lose its majority without ` +
+			`"b"; reads outlast any other`},
+		{2, 2, "aaaabbbb", "aaabbb", `the loss of a rack: no, since a metadata group would lose its majority without ` +
+			`"a"; reads outlast any other`},
+		{2, 2, "aaaabbbb", "abc", `the loss of a rack: no, since the witnesses would lose their quorum without "a"; ` +
+			"reads outlast any other"},
+		{2, 2, "aaabbb", "abc", "the loss of a rack: no, since the witnesses would lose their quorum"},
+		{1, 0, "abc", "xyz", "every request stops without 2 storage machines: it needs 2 of the 3 witnesses, " +
+			"and 3 work"},
+		{2, 0, "abcd", "xyz", "without 2 storage machines, a restarted metadata server is not ready: it needs 3 of " +
+			"the 4 witnesses"},
+	} {
+		nodes := inventory.Inventory{Settings: config.NewFleetSettings()}
+		nodes.Settings.DataFragments = testCase.dataCount
+		nodes.Settings.ParityFragments = 2
+		nodes.Settings.MaxFragmentsPerRack = testCase.rackLimit
+		for role, racks := range map[string]string{
+			config.RoleStorage: testCase.storageRacks, config.RoleMetadata: testCase.metadataRacks,
+		} {
+			for index, rack := range racks {
+				server := config.Server{Name: fmt.Sprint(role, index), Role: role, Rack: string(rack)}
+				nodes.Servers = append(nodes.Servers, server)
+			}
+		}
+		require.Contains(t, predictSurvival(nodes).ListLines(), testCase.expectedLine)
+	}
+}

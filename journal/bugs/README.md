@@ -350,6 +350,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [No leader while the voter with the longest log reached no witness](longest-log-lacks-witnesses.md)
 - [Full witness disks stopped the failover of 4,096 shards](full-witness-disks-stop-failover.md)
 - [A single metadata server did not start after all addresses had changed](address-change-stops-single-server.md)
+- [A moved metadata server found no moved witness](moved-witnesses-miss-moved-server.md)
+- [The loss of one of two racks stopped every call](two-racks-lose-witness-quorum.md)
 - [Draining a sole metadata server with a bad sector deleted the shard's only copy](drain-discards-sole-replica.md)
 - [A start on the wrong machine destroyed a healthy metadata store](failed-start-takes-over-name.md)
 - [`init` accepts labels that it promises to refuse](init-accepts-conflicting-labels.md)

@@ -16,3 +16,5 @@ at another address under the name of a server that still runs.
 
 **Narrowed in v0.5.0.** The lease needs only a quorum of the [witness group](../witness-group.md), whose dead members are replaced within seconds, so servers that were lost earlier no longer count
 (`TestGetSurvivesMFailuresAfterEarlierLosses`). The scenario still fails, because it stops 7 of 11 servers within a second. It now fails with all metadata servers up too.
+
+[The limits of the witnesses](../witness-limits.md) shows why no design avoids that with a metadata server down.

@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -123,5 +124,23 @@ func TestRunningNodesFindMetadataServersThatARestoreHasMoved(t *testing.T) {
 		status, err := admin.GetStatus(t.Context(), f.NewNodeRouter("operator"))
 		require.NoError(t, err)
 		require.Zero(t, status.DownNodeCount)
+	})
+}
+
+func TestMovedMetadataServerFindsMovedWitnessesWhileAnotherIsDown(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		time.Sleep(10 * time.Second)
+		f.changeStorageAddresses()
+		nodes, addresses := f.moveMetadataServers(1)
+		f.startNodes(slices.Delete(nodes, 2, 3)...)
+		clientConfig := f.NewClientConfig("client")
+		clientConfig.MetadataAddresses = addresses
+		var err error
+		f.store, err = client.New(clientConfig)
+		require.NoError(t, err)
+		defer f.store.Close()
+		f.requireContents()
+		f.putObjects()
 	})
 }

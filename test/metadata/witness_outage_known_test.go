@@ -3,36 +3,32 @@
 package metadata_test
 
 import (
-	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
-func TestKnownIssueLossOfOneOfTwoRacksStopsEveryCall(t *testing.T) {
-	configure := func(options *simcluster.Options) {
-		useCoding(2, 2)(options)
-		options.StorageCount = 8
-		options.Settings.MaxFragmentsPerRack = 2
-		serverCounts := map[string]int{}
-		options.ConfigureServer = func(server *config.Server) {
-			server.Rack = []string{"rack-0", "rack-1"}[serverCounts[server.Role]%2]
-			serverCounts[server.Role]++
-		}
-	}
-	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
-		f.putObjects()
-		isInFirstRack := func(node *simcluster.Node) bool { return node.Config.Rack == "rack-0" }
-		powerOffNodes(slices.DeleteFunc(f.ListNodes(config.RoleStorage), isInFirstRack))
-		f.requireKnownOutage()
-	})
+// A third rack keeps the metadata majority, but the witnesses' quorum is in the primary one.
+func TestKnownIssueLossOfPrimaryRackStopsEveryCall(t *testing.T) {
+	runSimulation(t, twoDomainLayout{storageRacks: "abababab", metadataRacks: "abc"}.configure,
+		func(_ *testing.T, f *fixture) {
+			f.putObjects()
+			powerOffNodes(f.listNodesInRack("a"))
+			f.requireKnownOutage()
+		})
+}
+
+// Quorums of m + 1 witnesses could share only one member.
+func TestKnownIssueLossOfOneOfTwoSmallRacksStopsEveryCall(t *testing.T) {
+	runSimulation(t, twoDomainLayout{storageRacks: "ababab", metadataRacks: "aba"}.configure,
+		func(_ *testing.T, f *fixture) {
+			f.putObjects()
+			powerOffNodes(f.listNodesInRack("b"))
+			f.requireKnownOutage()
+		})
 }
 
 func TestKnownIssueReadOnlyWitnessesAllowNoElection(t *testing.T) {
@@ -52,27 +48,6 @@ func TestKnownIssueReadOnlyWitnessesAllowNoElection(t *testing.T) {
 		leader.PowerOff()
 		f.requireKnownOutage()
 		f.startNodes(leader)
-		time.Sleep(time.Minute)
-		f.requireContents()
-	})
-}
-
-func TestKnownIssueMovedMetadataServerFindsNoMovedWitness(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		f.putObjects()
-		time.Sleep(10 * time.Second)
-		f.changeStorageAddresses()
-		nodes, addresses := f.moveMetadataServers(1)
-		stopped := nodes[2]
-		f.startNodes(slices.Delete(nodes, 2, 3)...)
-		clientConfig := f.NewClientConfig("client")
-		clientConfig.MetadataAddresses = addresses
-		var err error
-		f.store, err = client.New(clientConfig)
-		require.NoError(t, err)
-		defer f.store.Close()
-		f.requireKnownOutage()
-		f.startNodes(stopped)
 		time.Sleep(time.Minute)
 		f.requireContents()
 	})

@@ -27,6 +27,10 @@ const (
 	levelCount
 )
 
+var domainGetters = [levelCount]func(*protocol.Node) string{
+	(*protocol.Node).GetZoneOrRack, (*protocol.Node).GetRack, (*protocol.Node).GetMachineOrName,
+}
+
 // GetMinWitnessCount returns the size below which two quorums that tolerate m failures share only one member.
 func GetMinWitnessCount(parityCount uint32) int { return 2*int(parityCount) + 2 }
 
@@ -34,20 +38,27 @@ func GetMinWitnessCount(parityCount uint32) int { return 2*int(parityCount) + 2 
 type witnessGroup struct {
 	nodeIDs       []protocol.NodeID
 	unusableCount int
+	survivalGoal
+}
+
+// survivalGoal names the failure domains without which a group keeps its quorum.
+type survivalGoal struct {
 	// survivedLevel is the widest level of which the group keeps its quorum without any one domain.
 	survivedLevel int
+	// dependsOnSecondary is false if the group also keeps its quorum without any one domain beside the primary one.
+	dependsOnSecondary bool
 }
 
 // ChooseWitnesses returns the sorted IDs of the best group of 2m+2 to 2m+6 candidates on distinct machines, or of one
 // for each machine if there are fewer. computeCost defines the best.
-func ChooseWitnesses(candidates []WitnessCandidate, parityCount uint32) []protocol.NodeID {
-	selector := newWitnessSelector(candidates)
+func ChooseWitnesses(candidates []WitnessCandidate, parityCount uint32, primary PrimaryDomain) []protocol.NodeID {
+	selector := newWitnessSelector(candidates, primary)
 	minSize := min(GetMinWitnessCount(parityCount), selector.domainCounts[machineLevel])
 	var best witnessGroup
 	var bestCost []int
 	for size := minSize; size <= GetMinWitnessCount(parityCount)+4; size++ {
-		for level := range levelCount {
-			group := selector.selectGroup(size, level, countToleratedWitnesses(size, parityCount))
+		for _, goal := range selector.listGoals() {
+			group := selector.selectGroup(size, goal, countToleratedWitnesses(size, parityCount))
 			cost := group.computeCost(parityCount)
 			if (len(group.nodeIDs) == size) && ((bestCost == nil) || (slices.Compare(cost, bestCost) < 0)) {
 				bestCost = cost
@@ -75,6 +86,7 @@ func (g witnessGroup) computeCost(parityCount uint32) []int {
 		-min(spareCount, int(parityCount)),
 		// This depends on the labels alone, so it still holds when a domain returns and another one fails.
 		g.survivedLevel,
+		compareFlags(g.dependsOnSecondary, false),
 		// The loss of m+1 servers then costs only the stripes that they share.
 		-min(spareCount, int(parityCount)+1),
 		g.unusableCount,
@@ -88,13 +100,19 @@ type witnessSelector struct {
 	// domainIndexes[i] holds the domains of candidates[i].
 	domainIndexes [][levelCount]int
 	domainCounts  [levelCount]int
+	primary       PrimaryDomain
+	// isPrimary[i] means that candidates[i] is in primary.
+	isPrimary []bool
 }
 
-func newWitnessSelector(candidates []WitnessCandidate) *witnessSelector {
-	s := &witnessSelector{candidates: candidates, domainIndexes: make([][levelCount]int, len(candidates))}
-	for level, getDomain := range [levelCount]func(*protocol.Node) string{
-		(*protocol.Node).GetZoneOrRack, (*protocol.Node).GetRack, (*protocol.Node).GetMachineOrName,
-	} {
+func newWitnessSelector(candidates []WitnessCandidate, primary PrimaryDomain) *witnessSelector {
+	s := &witnessSelector{
+		candidates: candidates, domainIndexes: make([][levelCount]int, len(candidates)), primary: primary,
+	}
+	for _, candidate := range candidates {
+		s.isPrimary = append(s.isPrimary, primary.Contains(candidate.Node))
+	}
+	for level, getDomain := range domainGetters {
 		indexesByDomain := map[string]int{}
 		for index, candidate := range candidates {
 			domain := getDomain(candidate.Node)
@@ -109,9 +127,20 @@ func newWitnessSelector(candidates []WitnessCandidate) *witnessSelector {
 	return s
 }
 
-// selectGroup returns up to size members, one per machine and at most toleratedCount per domain of survivedLevel.
+// listGoals omits the primary domain at the levels whose survival makes it irrelevant.
+func (s *witnessSelector) listGoals() (goals []survivalGoal) {
+	for level := range levelCount {
+		goals = append(goals, survivalGoal{survivedLevel: level, dependsOnSecondary: true})
+		if (level > s.primary.level) && slices.Contains(s.isPrimary, true) {
+			goals = append(goals, survivalGoal{survivedLevel: level})
+		}
+	}
+	return goals
+}
+
+// selectGroup returns up to size members, one per machine and at most toleratedCount per domain that goal names.
 // The limits are nested, so the greedy choice finds the most members, and among them the fewest unusable ones.
-func (s *witnessSelector) selectGroup(size, survivedLevel, toleratedCount int) witnessGroup {
+func (s *witnessSelector) selectGroup(size int, goal survivalGoal, toleratedCount int) witnessGroup {
 	var memberCounts [levelCount][]int
 	for level := range levelCount {
 		memberCounts[level] = make([]int, s.domainCounts[level])
@@ -129,12 +158,17 @@ func (s *witnessSelector) selectGroup(size, survivedLevel, toleratedCount int) w
 			compareFlags(a.IsNew, b.IsNew),
 		) < 0
 	}
-	group := witnessGroup{survivedLevel: survivedLevel}
+	hasRoom := func(index int) bool {
+		isWithinLimit := func(level int) bool { return countMembers(index, level) < toleratedCount }
+		return (countMembers(index, machineLevel) == 0) &&
+			((goal.survivedLevel == machineLevel) || isWithinLimit(goal.survivedLevel)) &&
+			(goal.dependsOnSecondary || s.isPrimary[index] || isWithinLimit(s.primary.level))
+	}
+	group := witnessGroup{survivalGoal: goal}
 	for range size {
 		bestIndex := -1
 		for index := range s.candidates {
-			hasRoom := (survivedLevel == machineLevel) || (countMembers(index, survivedLevel) < toleratedCount)
-			if hasRoom && (countMembers(index, machineLevel) == 0) && ((bestIndex < 0) || isBetter(index, bestIndex)) {
+			if hasRoom(index) && ((bestIndex < 0) || isBetter(index, bestIndex)) {
 				bestIndex = index
 			}
 		}

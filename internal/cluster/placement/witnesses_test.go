@@ -33,9 +33,19 @@ func drawWitnessCandidates(t *rapid.T) (candidates []WitnessCandidate) {
 	return candidates
 }
 
-// measureTolerance returns the further failures that members tolerate, up to m, and the number of levels of which they
-// tolerate the loss of any domain. It returns nil if two of them share a machine.
-func measureTolerance(members []WitnessCandidate, parityCount uint32) []int {
+func drawPrimaryDomain(t *rapid.T, candidates []WitnessCandidate) PrimaryDomain {
+	level := rapid.IntRange(zoneLevel, machineLevel).Draw(t, "primaryLevel")
+	if level == machineLevel {
+		return PrimaryDomain{}
+	}
+	node := rapid.SampledFrom(candidates).Draw(t, "primaryNode").Node
+	return PrimaryDomain{level: level, label: domainGetters[level](node)}
+}
+
+// measureTolerance returns the further failures that members tolerate, up to m, the number of levels of which they
+// tolerate the loss of any domain, and 1 if they tolerate that of any domain beside primary. It returns nil if two of
+// them share a machine.
+func measureTolerance(members []WitnessCandidate, parityCount uint32, primary PrimaryDomain) []int {
 	toleratedCount := countToleratedWitnesses(len(members), parityCount)
 	spareCount := toleratedCount
 	zoneCounts, rackCounts, machineCounts := map[string]int{}, map[string]int{}, map[string]int{}
@@ -56,7 +66,13 @@ func measureTolerance(members []WitnessCandidate, parityCount uint32) []int {
 			survivedLevelCount++
 		}
 	}
-	return []int{min(spareCount, int(parityCount)), survivedLevelCount}
+	survivesSecondaries := 1
+	for label, memberCount := range []map[string]int{zoneCounts, rackCounts}[primary.level] {
+		if (primary.label != "") && (label != primary.label) && (memberCount > toleratedCount) {
+			survivesSecondaries = 0
+		}
+	}
+	return []int{min(spareCount, int(parityCount)), survivedLevelCount, survivesSecondaries}
 }
 
 func filterMembers(candidates []WitnessCandidate, nodeIDs []protocol.NodeID) []WitnessCandidate {
@@ -69,14 +85,15 @@ func TestNoGroupToleratesMoreThanTheChosenWitnesses(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		candidates := drawWitnessCandidates(t)
 		parityCount := rapid.Uint32Range(1, 3).Draw(t, "parityCount")
+		primary := drawPrimaryDomain(t, candidates)
 		machines := map[string]bool{}
 		for _, candidate := range candidates {
 			machines[candidate.Node.Machine] = true
 		}
 		minSize := min(2*int(parityCount)+2, len(machines))
-		chosen := filterMembers(candidates, ChooseWitnesses(candidates, parityCount))
+		chosen := filterMembers(candidates, ChooseWitnesses(candidates, parityCount, primary))
 		require.GreaterOrEqual(t, len(chosen), minSize)
-		tolerance := measureTolerance(chosen, parityCount)
+		tolerance := measureTolerance(chosen, parityCount, primary)
 		require.NotNil(t, tolerance, "two members share a machine")
 		for subset := range uint(1) << len(candidates) {
 			if (bits.OnesCount(subset) < minSize) || (bits.OnesCount(subset) > 2*int(parityCount)+6) {
@@ -88,7 +105,7 @@ func TestNoGroupToleratesMoreThanTheChosenWitnesses(t *testing.T) {
 					members = append(members, candidate)
 				}
 			}
-			other := measureTolerance(members, parityCount)
+			other := measureTolerance(members, parityCount, primary)
 			if slices.Compare(other, tolerance) > 0 {
 				t.Fatalf("subset %b tolerates %v, and the chosen group %v", subset, other, tolerance)
 			}
@@ -111,12 +128,13 @@ func TestChoiceOfWitnessesSettles(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		candidates := drawWitnessCandidates(t)
 		parityCount := rapid.Uint32Range(1, 3).Draw(t, "parityCount")
+		primary := drawPrimaryDomain(t, candidates)
 		var nodeIDs []protocol.NodeID
 		for range 3 {
-			nodeIDs = ChooseWitnesses(candidates, parityCount)
+			nodeIDs = ChooseWitnesses(candidates, parityCount, primary)
 			candidates = adoptWitnesses(candidates, nodeIDs)
 		}
-		require.Equal(t, nodeIDs, ChooseWitnesses(candidates, parityCount))
+		require.Equal(t, nodeIDs, ChooseWitnesses(candidates, parityCount, primary))
 	})
 }
 
@@ -130,20 +148,21 @@ func newZonedCandidates(candidateCount, zoneCount int) (candidates []WitnessCand
 func TestWitnessesKeepMembersInAZoneThatIsDown(t *testing.T) {
 	for parityCount := uint32(1); parityCount <= 4; parityCount++ {
 		candidates := newZonedCandidates(30, 3)
-		nodeIDs := ChooseWitnesses(candidates, parityCount)
+		primary := PrimaryDomain{level: zoneLevel, label: "zone1"}
+		nodeIDs := ChooseWitnesses(candidates, parityCount, primary)
 		require.Len(t, nodeIDs, 2*int(parityCount)+4)
 		for index := range candidates {
 			candidates[index].IsUnusable = candidates[index].Node.Zone == "zone0"
 		}
 		candidates = adoptWitnesses(candidates, nodeIDs)
-		members := filterMembers(candidates, ChooseWitnesses(candidates, parityCount))
-		require.Equal(t, []int{int(parityCount), 2}, measureTolerance(members, parityCount))
+		members := filterMembers(candidates, ChooseWitnesses(candidates, parityCount, primary))
+		require.Equal(t, []int{int(parityCount), 2, 1}, measureTolerance(members, parityCount, primary))
 	}
 }
 
 func BenchmarkChooseWitnesses(b *testing.B) {
 	candidates := newZonedCandidates(1000, 3)
 	for b.Loop() {
-		ChooseWitnesses(candidates, 3)
+		ChooseWitnesses(candidates, 3, PrimaryDomain{})
 	}
 }

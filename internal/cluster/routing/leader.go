@@ -204,16 +204,17 @@ func (r *Router) listCandidates(groupID protocol.GroupID) []string {
 			}
 		}
 	}
-	if groupID == protocol.ControlGroupID && !slices.ContainsFunc(addresses, r.pool.IsResponsive) {
+	isUnresponsive := func(address string) bool { return !r.pool.IsResponsive(address) }
+	responsive := slices.DeleteFunc(slices.Clone(addresses), isUnresponsive)
+	// A replica that has moved may complete the majority, and may first need the registrations of moved witnesses.
+	if (groupID == protocol.ControlGroupID) && (2*len(responsive) <= len(addresses)) {
 		for _, seed := range r.options.MetadataAddresses {
 			if !slices.Contains(addresses, seed) {
 				addresses = append(addresses, seed)
 			}
 		}
+		responsive = slices.DeleteFunc(slices.Clone(addresses), isUnresponsive)
 	}
-	responsive := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-		return !r.pool.IsResponsive(address)
-	})
 	if len(responsive) > 0 {
 		return responsive
 	}

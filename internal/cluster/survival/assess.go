@@ -19,6 +19,8 @@ type Assessment struct {
 	MetadataMachineCount int `json:"metadata_machine_count"`
 	// Obstacle is why reads may fail without any further loss. Both counts are then 0.
 	Obstacle string `json:"obstacle,omitempty"`
+	// WitnessLimit says how the witnesses stop requests after a loss that every stripe survives, if they can.
+	WitnessLimit string `json:"witness_limit,omitempty"`
 	ZoneSpread
 
 	// keepsMajoritiesInZones means that every Raft group survives the loss of a zone, whatever the storage servers do.
@@ -54,6 +56,8 @@ type Domain struct {
 	KeepsWrites bool `json:"keeps_writes"`
 	// Obstacle is the first reason why one of the two is false.
 	Obstacle string `json:"obstacle,omitempty"`
+	// RequiredLabel names the only domain whose loss stops reads, if there is exactly one.
+	RequiredLabel string `json:"required_label,omitempty"`
 }
 
 func (d *Domain) String() string {
@@ -62,6 +66,8 @@ func (d *Domain) String() string {
 		return "yes"
 	case d.KeepsReads:
 		return "reads only, since " + d.Obstacle
+	case d.RequiredLabel != "":
+		return fmt.Sprintf("no, since %s without %q; reads outlast any other", d.Obstacle, d.RequiredLabel)
 	}
 	return "no, since " + d.Obstacle
 }
@@ -77,8 +83,12 @@ func (a Assessment) ListLines() (lines []string) {
 	if a.Obstacle != "" {
 		return append(lines, "no further loss: reads may already fail, since "+a.Obstacle)
 	}
-	return append(lines, fmt.Sprintf("reads outlast the loss of %d storage and %d metadata machines",
+	lines = append(lines, fmt.Sprintf("reads outlast the loss of %d storage and %d metadata machines",
 		a.StorageMachineCount, a.MetadataMachineCount))
+	if a.WitnessLimit != "" {
+		lines = append(lines, a.WitnessLimit)
+	}
+	return lines
 }
 
 // level is a kind of failure domain.
@@ -103,11 +113,43 @@ func (l level) findFatalDomain(servers []*protocol.Node, survives func(isLost No
 	return nil
 }
 
+// findRequiredLabel returns the only domain without which a Raft group or the witnesses lose their quorum, or "".
+func (c *Cluster) findRequiredLabel(l level) string {
+	labels := listDomains(c.servers, l.getDomain)
+	requiredLabels := slices.DeleteFunc(slices.Clone(labels), func(label string) bool {
+		isLost := func(node *protocol.Node) bool { return l.getDomain(node) == label }
+		return c.hasMajoritiesWithout(isLost) && hasQuorumsWithout(c.witnessSets, isLost)
+	})
+	if (len(requiredLabels) != 1) || (len(labels) == 1) {
+		return ""
+	}
+	return requiredLabels[0]
+}
+
+// describeWitnessLimit returns "" if the witnesses tolerate as many machines as the stripes do.
+func (c *Cluster) describeWitnessLimit() string {
+	stripeTolerance := c.stripes.countToleratedMachines()
+	for _, set := range c.witnessSets {
+		tolerance := countToleratedMachines([]quorum{set})
+		if (set.size > 0) && (tolerance < stripeTolerance) {
+			return fmt.Sprintf("every request stops without %d storage machines: it needs %d of the %d witnesses, "+
+				"and %d work", tolerance+1, set.size, set.memberCount, len(set.nodes))
+		}
+		// The fence of a store needs a MajorityQuorum.
+		if (set.size > 0) && (2*set.size == set.memberCount) && (tolerance == stripeTolerance) && (tolerance > 0) {
+			return fmt.Sprintf("without %d storage machines, a restarted metadata server is not ready: it needs %d "+
+				"of the %d witnesses", tolerance, set.size+1, set.memberCount)
+		}
+	}
+	return ""
+}
+
 // Assess returns what the cluster survives.
 func (c *Cluster) Assess() Assessment {
 	a := Assessment{ZoneSpread: c.stripes.spread, Obstacle: c.findPresentObstacle(), fits: c.computeFits()}
 	if a.Obstacle == "" {
 		a.StorageMachineCount = min(c.stripes.countToleratedMachines(), countToleratedMachines(c.witnessSets))
+		a.WitnessLimit = c.describeWitnessLimit()
 		a.MetadataMachineCount = protocol.MaxStripeFragments
 		for _, group := range c.groups {
 			a.MetadataMachineCount = min(a.MetadataMachineCount, countToleratedMachines(group.quorums))
@@ -164,9 +206,9 @@ func (c *Cluster) assessLevel(l level) *Domain {
 	case isFatal != nil:
 		return &Domain{Obstacle: c.stripes.describeObstacle(l, isFatal)}
 	case l.findFatalDomain(c.servers, c.hasMajoritiesWithout) != nil:
-		return &Domain{Obstacle: "a metadata group would lose its majority"}
+		return &Domain{Obstacle: "a metadata group would lose its majority", RequiredLabel: c.findRequiredLabel(l)}
 	case l.findFatalDomain(c.servers, hasWitnessesWithout) != nil:
-		return &Domain{Obstacle: "the witnesses would lose their quorum"}
+		return &Domain{Obstacle: "the witnesses would lose their quorum", RequiredLabel: c.findRequiredLabel(l)}
 	}
 	obstacle := cmp.Or(c.findCommitObstacle(l), c.findPlacementObstacle(l))
 	return &Domain{KeepsReads: true, KeepsWrites: obstacle == "", Obstacle: obstacle}

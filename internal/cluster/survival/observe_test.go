@@ -62,7 +62,8 @@ func newTestCluster(
 	}
 	parityCount := settings.ParityFragmentCount
 	groups[1].WitnessGroup = &protocol.WitnessGroup{
-		NodeIds: placement.ChooseWitnesses(candidates, parityCount), ParityCount: parityCount,
+		NodeIds:     placement.ChooseWitnesses(candidates, parityCount, placement.PrimaryDomain{}),
+		ParityCount: parityCount,
 	}
 	return c
 }
@@ -225,6 +226,8 @@ func TestAssessmentHoldsUnderRandomFaults(t *testing.T) {
 			for _, label := range listDomains(c.clusterMap.Nodes, l.getDomain) {
 				isLost := func(node *protocol.Node) bool { return l.getDomain(node) == label }
 				require.True(t, !domain.KeepsReads || c.canRead(isLost), "reads without %s", label)
+				isSecondary := (domain.RequiredLabel != "") && (domain.RequiredLabel != label)
+				require.True(t, !isSecondary || c.canRead(isLost), "reads without the secondary domain %s", label)
 				require.True(t, !domain.KeepsWrites || c.canPut(isLost), "puts without %s", label)
 			}
 		}

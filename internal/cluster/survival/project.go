@@ -49,7 +49,8 @@ func Project(configuration Configuration) *Cluster {
 			candidates = append(candidates, placement.WitnessCandidate{Node: node})
 		}
 	}
-	witnessIDs := placement.ChooseWitnesses(candidates, settings.ParityFragmentCount)
+	primary := placement.FindPrimaryDomain(settings, c.servers)
+	witnessIDs := placement.ChooseWitnesses(candidates, settings.ParityFragmentCount, primary)
 	witnessSet := clustermap.NewWitnessSet(witnessIDs, settings.ParityFragmentCount)
 	c.witnessSets = []quorum{newWitnessQuorum(witnessSet, c.servers)}
 	return c

@@ -91,6 +91,9 @@ func findDomainRegression(l level, previous, updated *Domain) string {
 	case (previous == nil) || (updated == nil):
 	case previous.KeepsReads && !updated.KeepsReads:
 		return fmt.Sprintf("the cluster would not survive the loss of a %s, since %s", l.name, updated.Obstacle)
+	case (previous.RequiredLabel != "") && !updated.KeepsReads && (updated.RequiredLabel == ""):
+		return fmt.Sprintf("the cluster would no longer survive the loss of each %s but %q",
+			l.name, previous.RequiredLabel)
 	case previous.KeepsWrites && !updated.KeepsWrites:
 		return fmt.Sprintf("puts would not survive the loss of a %s, since %s", l.name, updated.Obstacle)
 	}

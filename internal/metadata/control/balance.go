@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -25,10 +26,13 @@ type balancer struct {
 	replicaCounts map[protocol.NodeID]int
 	// links breaks ties in favor of existing Raft peers. Only genesis sets it.
 	links linkSet
+	// primaryDomain gets the majority of each group if its AttractsReplicas is set.
+	primaryDomain placement.PrimaryDomain
 }
 
 func newBalancer(d *draft, candidates []*protocol.Node) *balancer {
 	b := &balancer{draft: d, candidates: candidates, replicaCounts: map[protocol.NodeID]int{}}
+	b.selectPrimaryDomain(d.Settings, d.listServersInService())
 	for _, group := range d.Groups {
 		for _, replica := range listMembers(group) {
 			if !b.isStale(replica) {
@@ -37,6 +41,20 @@ func newBalancer(d *draft, candidates []*protocol.Node) *balancer {
 		}
 	}
 	return b
+}
+
+// selectPrimaryDomain selects none beside a server of v0.5.0, which would form another genesis and undo the moves.
+func (b *balancer) selectPrimaryDomain(settings *protocol.Settings, servers []*protocol.Node) {
+	if b.Settings.Revision >= protocol.Revision5 {
+		b.primaryDomain = placement.FindPrimaryDomain(settings, servers)
+	}
+}
+
+// listServersInService returns the storage and metadata servers that are active or lost.
+func (d *draft) listServersInService() []*protocol.Node {
+	return slices.DeleteFunc(slices.Clone(d.Nodes), func(node *protocol.Node) bool {
+		return (node.Role == protocol.Role_ROLE_GATEWAY) || node.IsRetired || !isInService(node.State)
+	})
 }
 
 // listMembers returns the replicas that are not leaving: the voters that the group's leader aims for.
@@ -246,18 +264,21 @@ func (b *balancer) startMove(group *protocol.Group, isPaused bool) bool {
 }
 
 // scoreConflicts measures the failure domains that node shares with replicas. A machine outweighs any number of zones,
-// and a zone any number of racks.
+// a zone any number of racks, and a rack a position outside the primary domain.
 func (b *balancer) scoreConflicts(node *protocol.Node, replicas []*protocol.Replica) (score int) {
+	if b.primaryDomain.AttractsReplicas && !b.primaryDomain.Contains(node) {
+		score++
+	}
 	for _, replica := range replicas {
 		other := b.getNode(replica)
 		if other.Machine == node.Machine {
-			score += 10_000
+			score += 20_000
 		}
 		if other.GetZoneOrRack() == node.GetZoneOrRack() {
-			score += 100
+			score += 200
 		}
 		if other.Rack == node.Rack {
-			score++
+			score += 2
 		}
 	}
 	return score

@@ -25,11 +25,8 @@ type layout struct {
 
 // getLayout returns the draft's layout under settings.
 func (d *draft) getLayout(settings *protocol.Settings, observed *observation) layout {
-	isOutOfService := func(node *protocol.Node) bool {
-		return (node.Role == protocol.Role_ROLE_GATEWAY) || node.IsRetired || !isInService(node.State)
-	}
 	return layout{
-		settings: settings, nodes: slices.DeleteFunc(slices.Clone(d.Nodes), isOutOfService),
+		settings: settings, nodes: d.listServersInService(),
 		disks:             d.listDisksInService(),
 		storedCodings:     survival.ListStoredCodings(settings),
 		configuredCodings: survival.ListConfiguredCodings(settings, d.Buckets),
@@ -90,6 +87,7 @@ func (d *draft) project(l layout, observed *observation) *survival.Cluster {
 func (d *draft) projectGroup(l layout) (nodes []*protocol.Node) {
 	isStorage := func(node *protocol.Node) bool { return node.Role != protocol.Role_ROLE_METADATA }
 	b := newBalancer(d, slices.DeleteFunc(slices.Clone(l.nodes), isStorage))
+	b.selectPrimaryDomain(l.settings, l.nodes)
 	group := &protocol.Group{}
 	for range min(int(l.settings.ReplicaCount), len(b.candidates)) {
 		node := b.chooseNode(group, group.Replicas)

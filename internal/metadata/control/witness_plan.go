@@ -138,7 +138,8 @@ func (d *draft) listUpgradedStorageServers(isUsable func(protocol.NodeID) bool) 
 
 // chooseWitnesses returns the sorted IDs of the members that group should have. group may be nil.
 func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observation) []protocol.NodeID {
-	return placement.ChooseWitnesses(d.listWitnessCandidates(group, observed), d.Settings.ParityFragmentCount)
+	primary := placement.FindPrimaryDomain(d.Settings, d.listServersInService())
+	return placement.ChooseWitnesses(d.listWitnessCandidates(group, observed), d.Settings.ParityFragmentCount, primary)
 }
 
 func (d *draft) listWitnessCandidates(

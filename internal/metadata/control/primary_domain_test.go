@@ -1,0 +1,46 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func (m *survivalModel) getRequiredZone() string {
+	assessment, _ := m.getStatus()
+	return assessment.Zone.RequiredLabel
+}
+
+func (m *survivalModel) drainWithoutForce(name string) error {
+	return m.commit(func(d *draft) error { return d.drainNode(&protocol.DrainNodeRequest{Name: name}, m.observe(0)) })
+}
+
+func TestQuorumsFollowThePrimaryDomainAfterADrain(t *testing.T) {
+	m := newLayoutFixture(t, 2, 2, "aaaabbbb", "aabb")
+	require.Equal(t, "a", m.getRequiredZone())
+
+	require.NoError(t, m.drainWithoutForce("storage-1"))
+	m.converge()
+	require.Equal(t, "b", m.getRequiredZone())
+	require.ErrorContains(t, m.drainWithoutForce("storage-5"), `no longer survive the loss of each zone but "b"`)
+}
+
+func TestLostServersDoNotChangeThePrimaryDomain(t *testing.T) {
+	m := newLayoutFixture(t, 2, 2, "aaaabbbb", "aabb")
+	m.changeDraft(func(d *draft) {
+		d.findNode("storage-1").State = stateLost
+		d.findNode("storage-1").IsDown = true
+		require.True(t, newBalancer(d, nil).primaryDomain.Contains(d.findNode("storage-2")))
+	})
+}
+
+// Three domains have no majority, so the replicas stay evenly distributed.
+func TestPrimaryDomainAttractsReplicasOnlyAmongTwo(t *testing.T) {
+	for metadataZones, expected := range map[string]bool{"aabb": true, "aabc": false, "aaaa": false} {
+		newLayoutFixture(t, 2, 2, "aaaabbbb", metadataZones).changeDraft(func(d *draft) {
+			require.Equal(t, expected, newBalancer(d, nil).primaryDomain.AttractsReplicas, metadataZones)
+		})
+	}
+}

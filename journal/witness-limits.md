@@ -1,0 +1,46 @@
+# Which outages the witnesses cannot avoid
+
+**Problem.** Reads must work with m fragments lost and a metadata minority down. They must also be right after one metadata server and one witness have returned with
+old disks. [Two racks](bugs/two-racks-lose-witness-quorum.md) could have both. These layouts cannot, and keep the right answer.
+
+## The bound
+
+**If two sets of servers S and T must each serve reads alone, they share a server that is not an old copy.**
+
+Suppose that all shared servers may be old copies. Follow one put step by step, where a step changes one server. Take the first step after which one of the sets alone,
+say S, would return the new version, and let it do so. Now stop S, and start T with the shared servers rolled back to before that step. T sees exactly the state
+before the step, in which it must serve, and returns the old version. That is not linearizable.
+
+The argument does not depend on witnesses, and also excludes a mode that serves only reads. It leaves one way out: both sets may serve until a shared server restarts.
+Below, each of S and T lacks another one of three voters, so they share one.
+
+| Case | Storage servers of S | Of T | They also share |
+|---|---|---|---|
+| The loss of either of two racks, with a metadata server in a third | one rack | the other rack | nothing |
+| The primary rack has m + 1 storage machines | that rack | all but m of that rack | one witness |
+| Half of the witnesses fail at once | one half | the other half | nothing |
+| m of at most 2m machines are down, and a metadata server restarts | all but m | only servers among those m | nothing |
+| A dead server leaves 2m + 1 machines | m + 1 of them | the other m, and one of S | one witness |
+| Rack b fails as rack c returns, and a and b have m + 1 machines each | b, and one of a: c is still down | a and c | one witness |
+| No witness can write | all | all | servers that no step changes |
+
+In the second and the fifth case, quorums that share one member would serve. But one snapshot of a machine with both roles would then lose acknowledged puts, which
+[has happened](witness-group.md#the-group-must-not-shrink-with-its-failures). A drain of the dead server is the operator's way to accept that.
+
+## With all metadata servers up
+
+Commits are then unanimous, and only the generation lease needs the witnesses. Its quorum must intersect that of `recover`, which may restore a backup on other machines
+while the old ones still run. So a smaller quorum for the lease is a larger one for every ballot, and for every change of members.
+
+| A lease from | Would require |
+|---|---|
+| one of three witnesses, for 1+2 | all three for `recover` and for a change, so that one dead server could never be replaced |
+| either of two racks, or either half of the witnesses | members of both for `recover` and for a change, so that neither works after the loss of a rack |
+| all metadata servers, as in v0.4.0 | nothing, but [two generations then serve](bugs/repointed-names-keep-old-generation.md) |
+
+The first two are safe, and were not built. They exchange one outage for another, and end as soon as a metadata server is down too.
+
+## What the operator sees
+
+`init` and `status` name the one rack or zone that the cluster needs. They also say when the witnesses tolerate fewer machines than the stripes, or just as many with no
+restart of a metadata server.
