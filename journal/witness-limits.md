@@ -16,13 +16,19 @@ Below, each of S and T lacks another one of three voters, so they share one.
 
 | Case | Storage servers of S | Of T | They also share |
 |---|---|---|---|
-| The loss of either of two racks, with a metadata server in a third | one rack | the other rack | nothing |
+| A metadata server restarts while either of two racks is lost | one rack | the other rack | nothing |
 | The primary rack has m + 1 storage machines | that rack | all but m of that rack | one witness |
-| Half of the witnesses fail at once | one half | the other half | nothing |
+| Half of the witnesses fail at once, or all of the primary rack's | those that remain | those that have failed | nothing |
 | m of at most 2m machines are down, and a metadata server restarts | all but m | only servers among those m | nothing |
 | A dead server leaves 2m + 1 machines | m + 1 of them | the other m, and one of S | one witness |
 | Rack b fails as rack c returns, and a and b have m + 1 machines each | b, and one of a: c is still down | a and c | one witness |
 | No witness can write | all | all | servers that no step changes |
+
+The [half quorum](../docs/internals/witnesses.md#the-half-quorum) takes that way out for two racks. Its price is that a restart and a change of members need both halves, so it is not used where that is worse:
+
+- With three racks, the loss of any one would then prevent both. Today it prevents neither.
+- With a primary rack, the loss of the secondary one would, for the sake of the rarer loss of only the primary one's storage servers.
+- With 2m + 2 members, m failures would. With m = 1, no dead member could be replaced.
 
 In the second and the fifth case, quorums that share one member would serve. But one snapshot of a machine with both roles would then lose acknowledged puts, which
 [has happened](witness-group.md#the-group-must-not-shrink-with-its-failures). A drain of the dead server is the operator's way to accept that.
@@ -35,10 +41,10 @@ while the old ones still run. So a smaller quorum for the lease is a larger one 
 | A lease from | Would require |
 |---|---|
 | one of three witnesses, for 1+2 | all three for `recover` and for a change, so that one dead server could never be replaced |
-| either of two racks, or either half of the witnesses | members of both for `recover` and for a change, so that neither works after the loss of a rack |
+| any half of the witnesses | two more for `recover` and for a change, as the half quorum does |
 | all metadata servers, as in v0.4.0 | nothing, but [two generations then serve](bugs/repointed-names-keep-old-generation.md) |
 
-The first two are safe, and were not built. They exchange one outage for another, and end as soon as a metadata server is down too.
+The first is safe, and was not built, since it exchanges an outage after two failures for a permanent fault after one.
 
 ## What the operator sees
 

@@ -46,7 +46,11 @@ func TestInitNamesWhatStopsTheCluster(t *testing.T) {
 			`"b"; reads outlast any other`},
 		{2, 2, "aaaabbbb", "aaabbb", `the loss of a rack: no, since a metadata group would lose its majority without ` +
 			`"a"; reads outlast any other`},
-		{2, 2, "aaaabbbb", "abc", `the loss of a rack: no, since the witnesses would lose their quorum without "a"; ` +
+		{2, 2, "aaaabbbb", "abc", "the loss of a rack: reads only, since the other racks could take 2 of a stripe's " +
+			"4 fragments"},
+		{2, 2, "aaaabbbb", "abc", "without a rack, a restarted metadata server is not ready: it needs 6 of the 8 " +
+			"witnesses"},
+		{2, 2, "aaaabbb", "abc", `the loss of a rack: no, since the witnesses would lose their quorum without "a"; ` +
 			"reads outlast any other"},
 		{2, 2, "aaabbb", "abc", "the loss of a rack: no, since the witnesses would lose their quorum"},
 		{1, 0, "abc", "xyz", "every request stops without 2 storage machines: it needs 2 of the 3 witnesses, " +

@@ -1270,8 +1270,11 @@ type WitnessGroup struct {
 	// The m that determines the quorums of node_ids and of outgoing_node_ids. So only a joint group changes a quorum.
 	ParityCount         uint32 `protobuf:"varint,710,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
 	OutgoingParityCount uint32 `protobuf:"varint,711,opt,name=outgoing_parity_count,json=outgoingParityCount,proto3" json:"outgoing_parity_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From Revision5: half of node_ids, or of outgoing_node_ids, are a basic quorum, and a majority quorum has two more.
+	HasHalfQuorum         bool `protobuf:"varint,712,opt,name=has_half_quorum,json=hasHalfQuorum,proto3" json:"has_half_quorum,omitempty"`
+	OutgoingHasHalfQuorum bool `protobuf:"varint,713,opt,name=outgoing_has_half_quorum,json=outgoingHasHalfQuorum,proto3" json:"outgoing_has_half_quorum,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WitnessGroup) Reset() {
@@ -1351,6 +1354,20 @@ func (x *WitnessGroup) GetOutgoingParityCount() uint32 {
 		return x.OutgoingParityCount
 	}
 	return 0
+}
+
+func (x *WitnessGroup) GetHasHalfQuorum() bool {
+	if x != nil {
+		return x.HasHalfQuorum
+	}
+	return false
+}
+
+func (x *WitnessGroup) GetOutgoingHasHalfQuorum() bool {
+	if x != nil {
+		return x.OutgoingHasHalfQuorum
+	}
+	return false
 }
 
 // Recovery describes the latest time that a group was rebuilt from a copy, which may have lacked committed entries.
@@ -2808,7 +2825,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
 	" \x03(\rR\x11shardRequestRates\x12:\n" +
-	"\rwitness_group\x18( \x01(\v2\x15.cpstore.WitnessGroupR\fwitnessGroupJ\x04\b\v\x10\f\"\x94\x02\n" +
+	"\rwitness_group\x18( \x01(\v2\x15.cpstore.WitnessGroupR\fwitnessGroupJ\x04\b\v\x10\f\"\xf7\x02\n" +
 	"\fWitnessGroup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12*\n" +
@@ -2817,7 +2834,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"is_forming\x18\x04 \x01(\bR\tisForming\x12/\n" +
 	"\x14has_lost_term_starts\x18\x05 \x01(\bR\x11hasLostTermStarts\x12\"\n" +
 	"\fparity_count\x18\xc6\x05 \x01(\rR\vparityCount\x123\n" +
-	"\x15outgoing_parity_count\x18\xc7\x05 \x01(\rR\x13outgoingParityCount\"\xae\x04\n" +
+	"\x15outgoing_parity_count\x18\xc7\x05 \x01(\rR\x13outgoingParityCount\x12'\n" +
+	"\x0fhas_half_quorum\x18\xc8\x05 \x01(\bR\rhasHalfQuorum\x128\n" +
+	"\x18outgoing_has_half_quorum\x18\xc9\x05 \x01(\bR\x15outgoingHasHalfQuorum\"\xae\x04\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +

@@ -288,6 +288,8 @@ func (m *WitnessGroup) CloneVT() *WitnessGroup {
 	r.HasLostTermStarts = m.HasLostTermStarts
 	r.ParityCount = m.ParityCount
 	r.OutgoingParityCount = m.OutgoingParityCount
+	r.HasHalfQuorum = m.HasHalfQuorum
+	r.OutgoingHasHalfQuorum = m.OutgoingHasHalfQuorum
 	if rhs := m.NodeIds; rhs != nil {
 		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1253,6 +1255,12 @@ func (this *WitnessGroup) EqualVT(that *WitnessGroup) bool {
 		return false
 	}
 	if this.OutgoingParityCount != that.OutgoingParityCount {
+		return false
+	}
+	if this.HasHalfQuorum != that.HasHalfQuorum {
+		return false
+	}
+	if this.OutgoingHasHalfQuorum != that.OutgoingHasHalfQuorum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2865,6 +2873,30 @@ func (m *WitnessGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutgoingHasHalfQuorum {
+		i--
+		if m.OutgoingHasHalfQuorum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.HasHalfQuorum {
+		i--
+		if m.HasHalfQuorum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.OutgoingParityCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutgoingParityCount))
@@ -4605,6 +4637,12 @@ func (m *WitnessGroup) SizeVT() (n int) {
 	}
 	if m.OutgoingParityCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutgoingParityCount))
+	}
+	if m.HasHalfQuorum {
+		n += 3
+	}
+	if m.OutgoingHasHalfQuorum {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7954,6 +7992,46 @@ func (m *WitnessGroup) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 712:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHalfQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHalfQuorum = bool(v != 0)
+		case 713:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingHasHalfQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutgoingHasHalfQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,7 +59,7 @@ func TestReadsSurviveTheLossOfTheSecondaryDomain(t *testing.T) {
 		{twoDomainLayout{storageRacks: "abababababababab", metadataRacks: "bab"}, "b", "a"},
 		{twoDomainLayout{storageRacks: "abababab", metadataRacks: "abab"}, "a", "b"},
 		{twoDomainLayout{storageRacks: "abababb", metadataRacks: "ababab"}, "b", "a"},
-		{twoDomainLayout{storageRacks: "abababab", metadataRacks: "abc"}, "a", "b"},
+		{twoDomainLayout{storageRacks: "abababa", metadataRacks: "abc"}, "a", "b"},
 		{twoDomainLayout{storageRacks: "abababab", metadataRacks: "ababab", usesZones: true}, "a", "b"},
 	} {
 		t.Run(fmt.Sprint(testCase.layout), func(t *testing.T) {

@@ -11,12 +11,22 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
-// A third rack keeps the metadata majority, but the witnesses' quorum is in the primary one.
-func TestKnownIssueLossOfPrimaryRackStopsEveryCall(t *testing.T) {
+// The lost rack may have the only record that the restarted server has an old disk.
+func TestKnownIssueOneOfTwoRacksVerifiesNoMetadataServer(t *testing.T) {
 	runSimulation(t, twoDomainLayout{storageRacks: "abababab", metadataRacks: "abc"}.configure,
 		func(_ *testing.T, f *fixture) {
 			f.putObjects()
-			powerOffNodes(f.listNodesInRack("a"))
+			powerOffNodes(append(f.listNodesInRack("a"), f.listNodesInRack("c")...))
+			f.startNodes(f.listNodesInRack("c")...)
+			f.requireKnownOutage()
+		})
+}
+
+func TestKnownIssueLossOfPrimaryRacksStorageServersStopsEveryCall(t *testing.T) {
+	runSimulation(t, twoDomainLayout{storageRacks: "aaaabbbb", metadataRacks: "aba"}.configure,
+		func(_ *testing.T, f *fixture) {
+			f.putObjects()
+			powerOffNodes(f.ListNodes(config.RoleStorage)[:4])
 			f.requireKnownOutage()
 		})
 }

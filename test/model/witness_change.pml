@@ -6,9 +6,11 @@
  * FENCE_SEES_RECORD: if the count is recorded without a refusal, the fence returns it.
  *
  * SINGLE_MEMBER has one member and no old copy, which keeps the search for a counterexample short.
+ * OUTGOING_HALF and INCOMING_HALF give that set a half quorum: 2 members record a count, and 4 do everything else.
  *
  * Each of these macros removes one rule:
  *   PLAIN_MAJORITY       two quorums share only one member
+ *   HALF_PLUS_ONE        a half quorum shares only one member with a fence or a transfer
  *   NO_SEAL              an answer counts whatever the caller's epoch
  *   VOLATILE_SEAL        a member that restarts forgets its epoch
  *   SEAL_AFTER_READ      a member reads its state before it installs the joint group
@@ -40,8 +42,22 @@
 #define HAS(set, member) (((set) & BIT(member)) != 0)
 #define COUNT_BITS(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1) + (((set) >> 3) & 1))
 #define COUNT(set) COUNT_BITS((set) & (BIT(SET_SIZE) - 1))
-#define HAS_OUTGOING_QUORUM(set) (COUNT(set) >= QUORUM_SIZE)
-#define HAS_INCOMING_QUORUM(set) (COUNT((set) >> 1) >= QUORUM_SIZE)
+
+#ifdef HALF_PLUS_ONE
+#define HALF_QUORUM_SIZE(isMajority) (2 + (isMajority))
+#else
+#define HALF_QUORUM_SIZE(isMajority) (2 + 2 * (isMajority))
+#endif
+#ifdef OUTGOING_HALF
+#define HAS_OUTGOING_QUORUM(set, isMajority) (COUNT(set) >= HALF_QUORUM_SIZE(isMajority))
+#else
+#define HAS_OUTGOING_QUORUM(set, isMajority) (COUNT(set) >= QUORUM_SIZE)
+#endif
+#ifdef INCOMING_HALF
+#define HAS_INCOMING_QUORUM(set, isMajority) (COUNT((set) >> 1) >= HALF_QUORUM_SIZE(isMajority))
+#else
+#define HAS_INCOMING_QUORUM(set, isMajority) (COUNT((set) >> 1) >= QUORUM_SIZE)
+#endif
 
 #ifdef JOINT_SKIPS_OUTGOING
 #define NEEDS_OUTGOING(epoch) ((epoch) == OUTGOING)
@@ -85,8 +101,8 @@ inline chooseMember(first) {
  */
 #define CAN_ANSWER(member) \
 	(!HAS(answered, member) && IS_ANSWER_COUNTED(member) && !HAS((isFence -> hasCount : hasFence), member) && \
-	((NEEDS_OUTGOING(epoch) && ((member) < SET_SIZE) && !HAS_OUTGOING_QUORUM(answered)) || \
-	(NEEDS_INCOMING(epoch) && ((member) > 0) && ((member) <= SET_SIZE) && !HAS_INCOMING_QUORUM(answered))))
+	((NEEDS_OUTGOING(epoch) && ((member) < SET_SIZE) && !HAS_OUTGOING_QUORUM(answered, isFence)) || \
+	(NEEDS_INCOMING(epoch) && ((member) > 0) && ((member) <= SET_SIZE) && !HAS_INCOMING_QUORUM(answered, isFence))))
 
 inline callMember(member) {
 	d_step {
@@ -113,8 +129,8 @@ end:
 	:: callMember(3)
 	:: callMember(4)
 	:: atomic {
-		(!NEEDS_OUTGOING(epoch) || HAS_OUTGOING_QUORUM(answered)) &&
-		(!NEEDS_INCOMING(epoch) || HAS_INCOMING_QUORUM(answered)) ->
+		(!NEEDS_OUTGOING(epoch) || HAS_OUTGOING_QUORUM(answered, isFence)) &&
+		(!NEEDS_INCOMING(epoch) || HAS_INCOMING_QUORUM(answered, isFence)) ->
 		missingCallCount++;
 		assert(missingCallCount < 2);
 		epoch = 0;
@@ -130,7 +146,7 @@ proctype changeMembers() {
 	committedEpoch = JOINT;
 	do
 	:: atomic {
-		!HAS_OUTGOING_QUORUM(answered) ->
+		!HAS_OUTGOING_QUORUM(answered, 1) ->
 		chooseMember(0);
 		hasReadCount = hasReadCount || HAS(hasCount, member);
 		hasReadFence = hasReadFence || HAS(hasFence, member);
@@ -141,11 +157,11 @@ proctype changeMembers() {
 		isSealed = isSealed | BIT(member);
 		member = 0
 	}
-	:: atomic { HAS_OUTGOING_QUORUM(answered) -> answered = 0; break }
+	:: atomic { HAS_OUTGOING_QUORUM(answered, 1) -> answered = 0; break }
 	od;
 	do
 	:: atomic {
-		!HAS_INCOMING_QUORUM(answered) ->
+		!HAS_INCOMING_QUORUM(answered, 1) ->
 		chooseMember(1);
 #ifndef NO_COUNT_TRANSFER
 		hasCount = hasCount | (hasReadCount << member);
@@ -156,7 +172,7 @@ proctype changeMembers() {
 		member = 0
 	}
 	:: atomic {
-		HAS_INCOMING_QUORUM(answered) ->
+		HAS_INCOMING_QUORUM(answered, 1) ->
 		committedEpoch = INCOMING;
 		answered = 0; hasReadCount = false; hasReadFence = false;
 		break

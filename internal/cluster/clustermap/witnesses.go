@@ -12,13 +12,17 @@ type QuorumKind int
 const (
 	// BasicQuorum is at least half of the members. It suffices to save a value, or to find what a majority has saved.
 	BasicQuorum QuorumKind = iota
-	// MajorityQuorum is larger than BasicQuorum only for an even number of members that is at most 2m.
+	// MajorityQuorum is larger than BasicQuorum only for an even number of members that is at most 2m, and with
+	// HasHalfQuorum.
 	MajorityQuorum
 )
 
 // WitnessSet is one list of members. A joint group has two.
 type WitnessSet struct {
 	NodeIDs []protocol.NodeID
+	// HasHalfQuorum means that either of two failure domains is a BasicQuorum. A MajorityQuorum has two more members,
+	// so that it shares two with every quorum.
+	HasHalfQuorum bool
 	// basicQuorumSize is the size of a BasicQuorum.
 	basicQuorumSize int
 }
@@ -30,6 +34,19 @@ func NewWitnessSet(nodeIDs []protocol.NodeID, parityCount uint32) WitnessSet {
 	return WitnessSet{NodeIDs: nodeIDs, basicQuorumSize: max((size+1)/2, min((size+3)/2, size-int(parityCount)))}
 }
 
+// ApplyHalfQuorum returns s with HasHalfQuorum if isEnabled is set, which requires an even size of at least 4.
+func (s WitnessSet) ApplyHalfQuorum(isEnabled bool) WitnessSet {
+	if !isEnabled {
+		return s
+	}
+	return WitnessSet{NodeIDs: s.NodeIDs, HasHalfQuorum: true, basicQuorumSize: len(s.NodeIDs) / 2}
+}
+
+// GetMemberSet returns the members of group, which may be nil.
+func GetMemberSet(group *protocol.WitnessGroup) WitnessSet {
+	return NewWitnessSet(group.GetNodeIds(), group.GetParityCount()).ApplyHalfQuorum(group.GetHasHalfQuorum())
+}
+
 // newRevision3Set returns the set of all storage servers, with the quorums of v0.4.0.
 func newRevision3Set(nodeIDs []protocol.NodeID) WitnessSet {
 	return WitnessSet{NodeIDs: nodeIDs, basicQuorumSize: (len(nodeIDs) + 1) / 2}
@@ -37,6 +54,9 @@ func newRevision3Set(nodeIDs []protocol.NodeID) WitnessSet {
 
 // GetQuorumSize is 0 for an empty set.
 func (s WitnessSet) GetQuorumSize(kind QuorumKind) int {
+	if (kind == MajorityQuorum) && s.HasHalfQuorum {
+		return s.basicQuorumSize + 2
+	}
 	if (kind == MajorityQuorum) && (len(s.NodeIDs) > 0) {
 		return max(s.basicQuorumSize, len(s.NodeIDs)/2+1)
 	}
@@ -91,12 +111,13 @@ func (v *View) ListWitnessSets() []WitnessSet {
 		}
 		return []WitnessSet{newRevision3Set(nodeIDs)}
 	}
-	sets := []WitnessSet{NewWitnessSet(group.NodeIds, group.ParityCount)}
+	sets := []WitnessSet{GetMemberSet(group)}
 	switch {
 	case group.IsForming:
 		return append(sets, newRevision3Set(group.OutgoingNodeIds))
 	case group.IsJoint():
-		return append(sets, NewWitnessSet(group.OutgoingNodeIds, group.OutgoingParityCount))
+		outgoing := NewWitnessSet(group.OutgoingNodeIds, group.OutgoingParityCount)
+		return append(sets, outgoing.ApplyHalfQuorum(group.OutgoingHasHalfQuorum))
 	}
 	return sets
 }

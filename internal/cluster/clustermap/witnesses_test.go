@@ -18,6 +18,12 @@ func TestWitnessQuorumsIntersectAndTolerateFailures(t *testing.T) {
 			require.LessOrEqual(t, basicSize, majoritySize)
 			require.GreaterOrEqual(t, size-basicSize, min(parityCount, size/2))
 			require.GreaterOrEqual(t, size-majoritySize, min(parityCount, (size-1)/2))
+			if (size >= 2*parityCount+4) && (size%2 == 0) {
+				halved := set.ApplyHalfQuorum(true)
+				require.Equal(t, size/2, halved.GetQuorumSize(BasicQuorum))
+				require.Equal(t, 2, halved.GetQuorumSize(BasicQuorum)+halved.GetQuorumSize(MajorityQuorum)-size)
+				require.GreaterOrEqual(t, size-halved.GetQuorumSize(MajorityQuorum), parityCount)
+			}
 			if size >= 2*parityCount+2 {
 				require.GreaterOrEqual(t, 2*basicSize-size, 2, "size %d, m = %d", size, parityCount)
 			}

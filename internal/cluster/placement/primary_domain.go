@@ -15,6 +15,9 @@ import (
 type PrimaryDomain struct {
 	level int
 	label string
+	// peerLabel is the only other domain with storage servers, if every group keeps its majority without either one.
+	// The witnesses can then have a half quorum.
+	peerLabel string
 	// AttractsReplicas means that the metadata servers are in two domains, so one of them has each group's majority.
 	AttractsReplicas bool
 }
@@ -57,9 +60,39 @@ func FindPrimaryDomain(settings *protocol.Settings, servers []*protocol.Node) Pr
 	label := slices.MaxFunc(slices.Sorted(maps.Keys(resourcesByLabel)), func(a, b string) int {
 		return slices.Compare(resourcesByLabel[a].computeRank(settings), resourcesByLabel[b].computeRank(settings))
 	})
-	return PrimaryDomain{
+	primary := PrimaryDomain{
 		level: level, label: label, AttractsReplicas: (len(isMetadataDomain) == 2) && (settings.ReplicaCount >= 3),
 	}
+	// A metadata server of v0.5.0 does not know a half quorum.
+	if settings.Revision >= protocol.Revision5 {
+		primary.peerLabel = findPeerLabel(resourcesByLabel, label, settings)
+	}
+	return primary
+}
+
+// findPeerLabel returns PrimaryDomain.peerLabel.
+func findPeerLabel(
+	resourcesByLabel map[string]domainResources, primaryLabel string, settings *protocol.Settings,
+) string {
+	var storageLabels []string
+	metadataDomainCount, metadataMachineCount := 0, 0
+	for label, resources := range resourcesByLabel {
+		if len(resources.storageMachines) > 0 {
+			storageLabels = append(storageLabels, label)
+		}
+		metadataDomainCount += min(len(resources.metadataMachines), 1)
+		metadataMachineCount += len(resources.metadataMachines)
+	}
+	replicaMajority := int(settings.ReplicaCount)/2 + 1
+	mayHaveMajority := func(label string) bool {
+		machineCount := len(resourcesByLabel[label].metadataMachines)
+		isSpread := (metadataDomainCount >= 3) && (settings.ReplicaCount >= 3)
+		return (metadataMachineCount-machineCount < replicaMajority) || ((machineCount >= replicaMajority) && !isSpread)
+	}
+	if (len(storageLabels) != 2) || slices.ContainsFunc(storageLabels, mayHaveMajority) {
+		return ""
+	}
+	return storageLabels[1-slices.Index(storageLabels, primaryLabel)]
 }
 
 // findSurvivableLevel returns the widest level of which one domain holds at most m fragments of a stripe.

@@ -45,20 +45,29 @@ type witnessGroup struct {
 type survivalGoal struct {
 	// survivedLevel is the widest level of which the group keeps its quorum without any one domain.
 	survivedLevel int
-	// dependsOnSecondary is false if the group also keeps its quorum without any one domain beside the primary one.
-	dependsOnSecondary bool
+	// Unless requiredDomain is zero, the group also keeps its quorum without any other domain of that level.
+	requiredDomain PrimaryDomain
+	hasHalfQuorum  bool
 }
 
-// ChooseWitnesses returns the sorted IDs of the best group of 2m+2 to 2m+6 candidates on distinct machines, or of one
-// for each machine if there are fewer. computeCost defines the best.
-func ChooseWitnesses(candidates []WitnessCandidate, parityCount uint32, primary PrimaryDomain) []protocol.NodeID {
-	selector := newWitnessSelector(candidates, primary)
+// newSet returns a set of nodeIDs with the goal's quorums.
+func (g survivalGoal) newSet(nodeIDs []protocol.NodeID, parityCount uint32) clustermap.WitnessSet {
+	return clustermap.NewWitnessSet(nodeIDs, parityCount).ApplyHalfQuorum(g.hasHalfQuorum)
+}
+
+// ChooseWitnesses returns the best group of 2m+2 to 2m+6 candidates on distinct machines, or of one for each machine if
+// there are fewer. Its IDs are sorted. computeCost defines the best.
+func ChooseWitnesses(candidates []WitnessCandidate, parityCount uint32, primary PrimaryDomain) clustermap.WitnessSet {
+	selector := newWitnessSelector(candidates)
 	minSize := min(GetMinWitnessCount(parityCount), selector.domainCounts[machineLevel])
 	var best witnessGroup
 	var bestCost []int
 	for size := minSize; size <= GetMinWitnessCount(parityCount)+4; size++ {
-		for _, goal := range selector.listGoals() {
-			group := selector.selectGroup(size, goal, countToleratedWitnesses(size, parityCount))
+		// A smaller group's MajorityQuorum would not tolerate m failures.
+		allowsHalfQuorum := (size%2 == 0) && (size >= GetMinWitnessCount(parityCount)+2)
+		for _, goal := range listSurvivalGoals(primary, allowsHalfQuorum) {
+			quorumSize := goal.newSet(make([]protocol.NodeID, size), parityCount).GetQuorumSize(clustermap.BasicQuorum)
+			group := selector.selectGroup(size, goal, size-quorumSize)
 			cost := group.computeCost(parityCount)
 			if (len(group.nodeIDs) == size) && ((bestCost == nil) || (slices.Compare(cost, bestCost) < 0)) {
 				bestCost = cost
@@ -67,7 +76,24 @@ func ChooseWitnesses(candidates []WitnessCandidate, parityCount uint32, primary 
 		}
 	}
 	slices.Sort(best.nodeIDs)
-	return best.nodeIDs
+	return best.newSet(best.nodeIDs, parityCount)
+}
+
+// listSurvivalGoals names a required domain only at the levels whose survival does not make it irrelevant.
+func listSurvivalGoals(primary PrimaryDomain, allowsHalfQuorum bool) (goals []survivalGoal) {
+	for level := range levelCount {
+		goals = append(goals, survivalGoal{survivedLevel: level})
+		for _, label := range []string{primary.label, primary.peerLabel} {
+			if (level > primary.level) && (label != "") {
+				requiredDomain := PrimaryDomain{level: primary.level, label: label}
+				goals = append(goals, survivalGoal{survivedLevel: level, requiredDomain: requiredDomain})
+			}
+		}
+	}
+	if allowsHalfQuorum && (primary.peerLabel != "") {
+		goals = append(goals, survivalGoal{survivedLevel: primary.level, hasHalfQuorum: true})
+	}
+	return goals
 }
 
 // countToleratedWitnesses returns how many members of a group of size may be down.
@@ -80,13 +106,17 @@ func countToleratedWitnesses(size int, parityCount uint32) int {
 func (g witnessGroup) computeCost(parityCount uint32) []int {
 	size := len(g.nodeIDs)
 	spareCount := countToleratedWitnesses(size, parityCount) - g.unusableCount
+	if g.hasHalfQuorum {
+		// Single failures must not prevent a restart or a change of members.
+		spareCount = size - g.newSet(g.nodeIDs, parityCount).GetQuorumSize(clustermap.MajorityQuorum) - g.unusableCount
+	}
 	standardSize := GetMinWitnessCount(parityCount) + 2
 	return []int{
 		// A stripe that is written now survives m further failures, so the group must too.
 		-min(spareCount, int(parityCount)),
 		// This depends on the labels alone, so it still holds when a domain returns and another one fails.
 		g.survivedLevel,
-		compareFlags(g.dependsOnSecondary, false),
+		compareFlags(g.requiredDomain.label == "", false),
 		// The loss of m+1 servers then costs only the stripes that they share.
 		-min(spareCount, int(parityCount)+1),
 		g.unusableCount,
@@ -100,18 +130,10 @@ type witnessSelector struct {
 	// domainIndexes[i] holds the domains of candidates[i].
 	domainIndexes [][levelCount]int
 	domainCounts  [levelCount]int
-	primary       PrimaryDomain
-	// isPrimary[i] means that candidates[i] is in primary.
-	isPrimary []bool
 }
 
-func newWitnessSelector(candidates []WitnessCandidate, primary PrimaryDomain) *witnessSelector {
-	s := &witnessSelector{
-		candidates: candidates, domainIndexes: make([][levelCount]int, len(candidates)), primary: primary,
-	}
-	for _, candidate := range candidates {
-		s.isPrimary = append(s.isPrimary, primary.Contains(candidate.Node))
-	}
+func newWitnessSelector(candidates []WitnessCandidate) *witnessSelector {
+	s := &witnessSelector{candidates: candidates, domainIndexes: make([][levelCount]int, len(candidates))}
 	for level, getDomain := range domainGetters {
 		indexesByDomain := map[string]int{}
 		for index, candidate := range candidates {
@@ -125,17 +147,6 @@ func newWitnessSelector(candidates []WitnessCandidate, primary PrimaryDomain) *w
 		s.domainCounts[level] = len(indexesByDomain)
 	}
 	return s
-}
-
-// listGoals omits the primary domain at the levels whose survival makes it irrelevant.
-func (s *witnessSelector) listGoals() (goals []survivalGoal) {
-	for level := range levelCount {
-		goals = append(goals, survivalGoal{survivedLevel: level, dependsOnSecondary: true})
-		if (level > s.primary.level) && slices.Contains(s.isPrimary, true) {
-			goals = append(goals, survivalGoal{survivedLevel: level})
-		}
-	}
-	return goals
 }
 
 // selectGroup returns up to size members, one per machine and at most toleratedCount per domain that goal names.
@@ -158,11 +169,12 @@ func (s *witnessSelector) selectGroup(size int, goal survivalGoal, toleratedCoun
 			compareFlags(a.IsNew, b.IsNew),
 		) < 0
 	}
+	required := goal.requiredDomain
 	hasRoom := func(index int) bool {
 		isWithinLimit := func(level int) bool { return countMembers(index, level) < toleratedCount }
 		return (countMembers(index, machineLevel) == 0) &&
 			((goal.survivedLevel == machineLevel) || isWithinLimit(goal.survivedLevel)) &&
-			(goal.dependsOnSecondary || s.isPrimary[index] || isWithinLimit(s.primary.level))
+			((required.label == "") || isWithinLimit(required.level) || required.Contains(s.candidates[index].Node))
 	}
 	group := witnessGroup{survivalGoal: goal}
 	for range size {

@@ -91,7 +91,7 @@ func TestNoGroupToleratesMoreThanTheChosenWitnesses(t *testing.T) {
 			machines[candidate.Node.Machine] = true
 		}
 		minSize := min(2*int(parityCount)+2, len(machines))
-		chosen := filterMembers(candidates, ChooseWitnesses(candidates, parityCount, primary))
+		chosen := filterMembers(candidates, ChooseWitnesses(candidates, parityCount, primary).NodeIDs)
 		require.GreaterOrEqual(t, len(chosen), minSize)
 		tolerance := measureTolerance(chosen, parityCount, primary)
 		require.NotNil(t, tolerance, "two members share a machine")
@@ -131,10 +131,10 @@ func TestChoiceOfWitnessesSettles(t *testing.T) {
 		primary := drawPrimaryDomain(t, candidates)
 		var nodeIDs []protocol.NodeID
 		for range 3 {
-			nodeIDs = ChooseWitnesses(candidates, parityCount, primary)
+			nodeIDs = ChooseWitnesses(candidates, parityCount, primary).NodeIDs
 			candidates = adoptWitnesses(candidates, nodeIDs)
 		}
-		require.Equal(t, nodeIDs, ChooseWitnesses(candidates, parityCount, primary))
+		require.Equal(t, nodeIDs, ChooseWitnesses(candidates, parityCount, primary).NodeIDs)
 	})
 }
 
@@ -149,13 +149,13 @@ func TestWitnessesKeepMembersInAZoneThatIsDown(t *testing.T) {
 	for parityCount := uint32(1); parityCount <= 4; parityCount++ {
 		candidates := newZonedCandidates(30, 3)
 		primary := PrimaryDomain{level: zoneLevel, label: "zone1"}
-		nodeIDs := ChooseWitnesses(candidates, parityCount, primary)
+		nodeIDs := ChooseWitnesses(candidates, parityCount, primary).NodeIDs
 		require.Len(t, nodeIDs, 2*int(parityCount)+4)
 		for index := range candidates {
 			candidates[index].IsUnusable = candidates[index].Node.Zone == "zone0"
 		}
 		candidates = adoptWitnesses(candidates, nodeIDs)
-		members := filterMembers(candidates, ChooseWitnesses(candidates, parityCount, primary))
+		members := filterMembers(candidates, ChooseWitnesses(candidates, parityCount, primary).NodeIDs)
 		require.Equal(t, []int{int(parityCount), 2, 1}, measureTolerance(members, parityCount, primary))
 	}
 }

@@ -126,8 +126,8 @@ func (c *Cluster) findRequiredLabel(l level) string {
 	return requiredLabels[0]
 }
 
-// describeWitnessLimit returns "" if the witnesses tolerate as many machines as the stripes do.
-func (c *Cluster) describeWitnessLimit() string {
+// describeWitnessLimit returns a.WitnessLimit. The other fields of a must be set.
+func (c *Cluster) describeWitnessLimit(a Assessment) string {
 	stripeTolerance := c.stripes.countToleratedMachines()
 	for _, set := range c.witnessSets {
 		tolerance := countToleratedMachines([]quorum{set})
@@ -135,11 +135,26 @@ func (c *Cluster) describeWitnessLimit() string {
 			return fmt.Sprintf("every request stops without %d storage machines: it needs %d of the %d witnesses, "+
 				"and %d work", tolerance+1, set.size, set.memberCount, len(set.nodes))
 		}
-		// The fence of a store needs a MajorityQuorum.
-		if (set.size > 0) && (2*set.size == set.memberCount) && (tolerance == stripeTolerance) && (tolerance > 0) {
-			return fmt.Sprintf("without %d storage machines, a restarted metadata server is not ready: it needs %d "+
-				"of the %d witnesses", tolerance, set.size+1, set.memberCount)
+		restartQuorums := []quorum{{nodes: set.nodes, size: set.restartSize}}
+		preventsRestart := func(l level, domain *Domain) bool {
+			allowsRestart := func(isLost NodeFilter) bool { return hasQuorumsWithout(restartQuorums, isLost) }
+			return (domain != nil) && domain.KeepsReads && (l.findFatalDomain(c.servers, allowsRestart) != nil)
 		}
+		var condition string
+		switch restartTolerance := countToleratedMachines(restartQuorums); {
+		case restartTolerance < 0:
+			condition = "at present"
+		case restartTolerance < stripeTolerance:
+			condition = fmt.Sprintf("without %d storage machines", restartTolerance+1)
+		case preventsRestart(rackLevel, a.Rack):
+			condition = "without a rack"
+		case preventsRestart(zoneLevel, a.Zone):
+			condition = "without a zone"
+		default:
+			continue
+		}
+		return fmt.Sprintf("%s, a restarted metadata server is not ready: it needs %d of the %d witnesses",
+			condition, set.restartSize, set.memberCount)
 	}
 	return ""
 }
@@ -149,7 +164,6 @@ func (c *Cluster) Assess() Assessment {
 	a := Assessment{ZoneSpread: c.stripes.spread, Obstacle: c.findPresentObstacle(), fits: c.computeFits()}
 	if a.Obstacle == "" {
 		a.StorageMachineCount = min(c.stripes.countToleratedMachines(), countToleratedMachines(c.witnessSets))
-		a.WitnessLimit = c.describeWitnessLimit()
 		a.MetadataMachineCount = protocol.MaxStripeFragments
 		for _, group := range c.groups {
 			a.MetadataMachineCount = min(a.MetadataMachineCount, countToleratedMachines(group.quorums))
@@ -168,6 +182,9 @@ func (c *Cluster) Assess() Assessment {
 	default:
 		obstacle := fmt.Sprintf("%d servers have no zone, such as %s", len(unzonedNodes), unzonedNodes[0].Name)
 		a.Zone = &Domain{Obstacle: obstacle}
+	}
+	if a.Obstacle == "" {
+		a.WitnessLimit = c.describeWitnessLimit(a)
 	}
 	return a
 }

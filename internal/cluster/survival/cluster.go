@@ -99,13 +99,15 @@ type quorum struct {
 	size  int
 	// memberCount includes the witnesses that do not work. It is 0 for a Raft configuration.
 	memberCount int
+	// restartSize is how many witnesses verify a metadata server that has restarted.
+	restartSize int
 }
 
 func newWitnessQuorum(set clustermap.WitnessSet, workingNodes []*protocol.Node) quorum {
 	isMember := func(node *protocol.Node) bool { return slices.Contains(set.NodeIDs, node.Id) }
 	return quorum{
 		nodes: filterNodes(workingNodes, isMember), size: set.GetQuorumSize(clustermap.BasicQuorum),
-		memberCount: len(set.NodeIDs),
+		memberCount: len(set.NodeIDs), restartSize: set.GetQuorumSize(clustermap.MajorityQuorum),
 	}
 }
 

@@ -62,7 +62,7 @@ func newTestCluster(
 	}
 	parityCount := settings.ParityFragmentCount
 	groups[1].WitnessGroup = &protocol.WitnessGroup{
-		NodeIds:     placement.ChooseWitnesses(candidates, parityCount, placement.PrimaryDomain{}),
+		NodeIds:     placement.ChooseWitnesses(candidates, parityCount, placement.PrimaryDomain{}).NodeIDs,
 		ParityCount: parityCount,
 	}
 	return c

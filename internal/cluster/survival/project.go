@@ -50,8 +50,7 @@ func Project(configuration Configuration) *Cluster {
 		}
 	}
 	primary := placement.FindPrimaryDomain(settings, c.servers)
-	witnessIDs := placement.ChooseWitnesses(candidates, settings.ParityFragmentCount, primary)
-	witnessSet := clustermap.NewWitnessSet(witnessIDs, settings.ParityFragmentCount)
+	witnessSet := placement.ChooseWitnesses(candidates, settings.ParityFragmentCount, primary)
 	c.witnessSets = []quorum{newWitnessQuorum(witnessSet, c.servers)}
 	return c
 }

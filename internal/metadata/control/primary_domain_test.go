@@ -44,3 +44,28 @@ func TestPrimaryDomainAttractsReplicasOnlyAmongTwo(t *testing.T) {
 		})
 	}
 }
+
+func TestHalfQuorumChangesOnlyThroughAJointGroup(t *testing.T) {
+	m := newLayoutFixture(t, 2, 2, "aaaabbbb", "abc")
+	require.True(t, m.GetWitnessGroup().HasHalfQuorum)
+	require.NoError(t, m.changeSettings(m.observe(0), func(s *protocol.Settings) { s.MaxFragmentsPerRack = 2 }))
+	require.ErrorContains(t, m.drainWithoutForce("storage-1"), "the witnesses would lose their quorum")
+
+	m.changeDraft(func(d *draft) {
+		d.findNode("storage-1").State = stateDraining
+		d.planWitnesses(m.observe(0))
+	})
+	sets := m.ListWitnessSets()
+	require.Len(t, sets, 2)
+	require.False(t, sets[0].HasHalfQuorum)
+	require.True(t, sets[1].HasHalfQuorum)
+}
+
+func TestNoHalfQuorumBesideMetadataServersOfRevision4(t *testing.T) {
+	m := newLayoutFixture(t, 2, 2, "aaaabbbb", "abc")
+	m.changeDraft(func(d *draft) {
+		d.Settings = d.Settings.CloneVT()
+		d.Settings.Revision = protocol.Revision4
+		require.False(t, d.chooseWitnesses(nil, m.observe(0)).HasHalfQuorum)
+	})
+}

@@ -27,28 +27,30 @@ func (d *draft) planWitnesses(observed *observation) {
 	if group.GetHasLostTermStarts() && !group.IsJoint() && d.areReplicasCaughtUp(observed, group.Epoch) {
 		group.HasLostTermStarts = false
 	}
-	nodeIDs := d.chooseWitnesses(group, observed)
+	chosen := d.chooseWitnesses(group, observed)
+	nodeIDs := chosen.NodeIDs
 	isUsable := func(nodeID protocol.NodeID) bool {
 		heartbeat := observed.nodes[nodeID].heartbeat
 		return (heartbeat.GetRevision() >= protocol.Revision4) && (heartbeat.WitnessFailure == "")
 	}
-	hasUsableMajority := func(nodeIDs []protocol.NodeID, parityCount uint32) bool {
-		set := clustermap.NewWitnessSet(nodeIDs, parityCount)
-		return (len(nodeIDs) > 0) && set.IsQuorum(clustermap.MajorityQuorum, isUsable)
+	hasUsableMajority := func(set clustermap.WitnessSet) bool {
+		return (len(set.NodeIDs) > 0) && set.IsQuorum(clustermap.MajorityQuorum, isUsable)
 	}
 	remainingIDs := d.omitAbandonedWitness(group, observed)
 	oldParityCount := getOldestParityCount(group)
-	mayAbandonMember := hasUsableMajority(remainingIDs, oldParityCount)
+	mayAbandonMember := hasUsableMajority(clustermap.NewWitnessSet(remainingIDs, oldParityCount))
 	// The member may have the only record of a commit, which needs none once every replica has it.
 	abandonsMember := mayAbandonMember && d.areReplicasCaughtUp(observed, group.GetEpoch())
 	parityCount := d.Settings.ParityFragmentCount
-	isUnchanged := slices.Equal(nodeIDs, group.GetNodeIds()) && (parityCount == group.GetParityCount())
-	if (isUnchanged && !abandonsMember) || !hasUsableMajority(nodeIDs, parityCount) {
+	isUnchanged := slices.Equal(nodeIDs, group.GetNodeIds()) && (parityCount == group.GetParityCount()) &&
+		(chosen.HasHalfQuorum == group.GetHasHalfQuorum())
+	if (isUnchanged && !abandonsMember) || !hasUsableMajority(chosen) {
 		return
 	}
 	next := &protocol.WitnessGroup{
 		Epoch: d.Epoch, NodeIds: nodeIDs, HasLostTermStarts: group.GetHasLostTermStarts(),
 		ParityCount: parityCount, OutgoingParityCount: oldParityCount,
+		HasHalfQuorum: chosen.HasHalfQuorum, OutgoingHasHalfQuorum: hasOldestHalfQuorum(group),
 	}
 	switch {
 	case group == nil:
@@ -64,11 +66,11 @@ func (d *draft) planWitnesses(observed *observation) {
 	case abandonsMember:
 		next.OutgoingNodeIds = remainingIDs
 		next.HasLostTermStarts = true
-	case group.IsJoint() && !hasUsableMajority(group.NodeIds, group.ParityCount):
+	case group.IsJoint() && !hasUsableMajority(clustermap.GetMemberSet(group)):
 		// Every operation of the joint group has reached the outgoing members, so the others can be exchanged.
 		next.OutgoingNodeIds = group.OutgoingNodeIds
 		next.IsForming = group.IsForming
-	case !group.IsJoint() && hasUsableMajority(group.NodeIds, group.ParityCount):
+	case !group.IsJoint() && hasUsableMajority(clustermap.GetMemberSet(group)):
 		next.OutgoingNodeIds = group.NodeIds
 	}
 	if next.IsJoint() {
@@ -84,11 +86,20 @@ func getOldestParityCount(group *protocol.WitnessGroup) uint32 {
 	return group.GetParityCount()
 }
 
+// hasOldestHalfQuorum is like getOldestParityCount.
+func hasOldestHalfQuorum(group *protocol.WitnessGroup) bool {
+	if group.IsJoint() {
+		return group.OutgoingHasHalfQuorum
+	}
+	return group.GetHasHalfQuorum()
+}
+
 // omitAbandonedWitness returns the oldest set of group without one draining member that is down, if half of the set is
 // down and the other half still serves. Otherwise it returns nil. Such a set has no majority for a change, so the drain
 // gives up the member's state, like an empty server with its name. The result's odd size prevents a second omission.
 func (d *draft) omitAbandonedWitness(group *protocol.WitnessGroup, observed *observation) []protocol.NodeID {
-	if group.GetIsForming() {
+	// Without one member, the ordinary quorum of the rest would share only one with a half quorum.
+	if group.GetIsForming() || hasOldestHalfQuorum(group) {
 		return nil
 	}
 	nodeIDs := group.GetNodeIds()
@@ -136,8 +147,8 @@ func (d *draft) listUpgradedStorageServers(isUsable func(protocol.NodeID) bool) 
 	return all.NodeIDs
 }
 
-// chooseWitnesses returns the sorted IDs of the members that group should have. group may be nil.
-func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observation) []protocol.NodeID {
+// chooseWitnesses returns the members that group should have. group may be nil.
+func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observation) clustermap.WitnessSet {
 	primary := placement.FindPrimaryDomain(d.Settings, d.listServersInService())
 	return placement.ChooseWitnesses(d.listWitnessCandidates(group, observed), d.Settings.ParityFragmentCount, primary)
 }
@@ -186,7 +197,7 @@ func (d *draft) finishWitnessChange(transferredEpoch uint64, hasLostTermStarts b
 	if group.GetEpoch() == transferredEpoch {
 		d.findGroup(protocol.ControlGroupID).WitnessGroup = &protocol.WitnessGroup{
 			Epoch: d.Epoch, NodeIds: group.NodeIds, HasLostTermStarts: group.HasLostTermStarts || hasLostTermStarts,
-			ParityCount: group.ParityCount,
+			ParityCount: group.ParityCount, HasHalfQuorum: group.HasHalfQuorum,
 		}
 	}
 }

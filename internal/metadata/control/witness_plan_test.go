@@ -58,7 +58,7 @@ func TestWitnessesAreOnDistinctMachinesAndPreferFlash(t *testing.T) {
 			disk.Class = protocol.DiskClass_DISK_CLASS_FLASH
 		}
 		getRecord(d.Nodes, d.Disks[19].NodeId).Machine = getRecord(d.Nodes, d.Disks[18].NodeId).GetMachineOrName()
-		nodeIDs := d.chooseWitnesses(nil, observed)
+		nodeIDs := d.chooseWitnesses(nil, observed).NodeIDs
 		require.Subset(t, nodeIDs, []protocol.NodeID{d.Disks[17].NodeId, d.Disks[18].NodeId})
 		require.NotContains(t, nodeIDs, d.Disks[19].NodeId)
 	})
@@ -97,7 +97,7 @@ func TestWitnessGroupKeepsItsSizeInTwoRacks(t *testing.T) {
 		for _, node := range d.Nodes {
 			node.Rack = []string{"rack-a", "rack-b"}[node.Id%2]
 		}
-		require.Len(t, d.chooseWitnesses(nil, observed), 2*int(d.Settings.ParityFragmentCount)+4)
+		require.Len(t, d.chooseWitnesses(nil, observed).NodeIDs, 2*int(d.Settings.ParityFragmentCount)+4)
 	})
 }
 

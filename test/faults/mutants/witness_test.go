@@ -11,6 +11,8 @@ func TestEachRuleOfTheWitnessGroupHasAFailingTest(t *testing.T) {
 			substitution{"internal/cluster/clustermap/witnesses.go", "min((size+3)/2,", "min(size/2+1,"},
 			"./internal/cluster/clustermap", "TestWitnessQuorumsIntersectAndTolerateFailures",
 		},
+		"half-quorum": makeRule("cluster/clustermap/witnesses.go", "return s.basicQuorumSize + 2",
+			"return s.basicQuorumSize + 1", "TestHalfQuorumAndOneOldWitnessPassNoOldDisk"),
 		"term-start-barrier": makeRule("metadata/multiraft/term_start_barrier.go", "return g.leadership.firstIndex - 1",
 			"return math.MaxUint64", "TestRecoveryRepeatsNoVersionThatOnlyAReaderHasSeen"),
 		"seal": makeRule("cluster/agent/member.go", "if view.GetWitnessEpoch() <= callerEpoch {", "if true {",

@@ -26,8 +26,9 @@ func TestEachRuleOfZonesHasAFailingTest(t *testing.T) {
 			"TestMarksOfAnEarlierMapAreRefused"),
 		"witness-domains": makeRule("cluster/placement/witnesses.go", "\t\tg.survivedLevel,\n", "", clusterTests,
 			"TestZoneMayFailJustAsAnotherReturns"),
-		"primary-witnesses": makeRule("cluster/placement/witnesses.go", "compareFlags(g.dependsOnSecondary, false),",
-			"", "./internal/metadata/control", "TestQuorumsFollowThePrimaryDomainAfterADrain"),
+		"primary-witnesses": makeRule("cluster/placement/witnesses.go",
+			`compareFlags(g.requiredDomain.label == "", false),`, "", "./internal/metadata/control",
+			"TestQuorumsFollowThePrimaryDomainAfterADrain"),
 		"primary-replicas": makeRule("metadata/control/balance.go", "b.primaryDomain.AttractsReplicas &&", "false &&",
 			"./internal/metadata/control", "TestQuorumsFollowThePrimaryDomainAfterADrain"),
 	})
