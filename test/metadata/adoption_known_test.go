@@ -114,7 +114,7 @@ func TestKnownIssueAdoptionOfAcceptedAttemptNeedsSpace(t *testing.T) {
 
 // The backup has a stripe of 4+2, which was re-coded to 4+1 while that was the cluster's coding.
 func TestKnownIssueAdoptionOfLowerParityNeedsSpace(t *testing.T) {
-	runSimulation(t, useOneShard(8), func(_ *testing.T, f *fixture) {
+	runSimulation(t, useOneShard(8), func(t *testing.T, f *fixture) {
 		f.putFullStripes("key-", 1)
 		backup := f.copyMetadata()
 		f.changeSettings(func(settings *protocol.Settings) { settings.ParityFragmentCount = 1 })
@@ -122,7 +122,7 @@ func TestKnownIssueAdoptionOfLowerParityNeedsSpace(t *testing.T) {
 		time.Sleep(2 * compactionTime)
 		f.waitForFragmentCount(5)
 		f.fillDisks(f.ListNodes(config.RoleStorage)...)
-		f.setCoding(client.Coding{DataFragments: 4, ParityFragments: 2}, 0)
+		require.NoError(t, f.store.UpdateBucket(t.Context(), bucketName, client.BucketUpdate{StopsRecoding: true}))
 		f.changeSettings(func(settings *protocol.Settings) { settings.ParityFragmentCount = 2 })
 		time.Sleep(time.Minute)
 		f.restoreMetadata(backup)
