@@ -33,6 +33,9 @@ The [half quorum](../docs/internals/witnesses.md#the-half-quorum) takes that way
 In the second and the fifth case, quorums that share one member would serve. But one snapshot of a machine with both roles would then lose acknowledged puts, which
 [has happened](witness-group.md#the-group-must-not-shrink-with-its-failures). A drain of the dead server is the operator's way to accept that.
 
+**Not tried.** An interruption of 1 s makes a store unverified like a restart, and so stops a cluster whose half quorum lacks a rack. The bound does not require that:
+a copy that has run meanwhile has fenced the store, which any basic quorum shows. A lighter check would, however, no longer detect a machine that resumes from an old memory image.
+
 ## With all metadata servers up
 
 Commits are then unanimous, and only the generation lease needs the witnesses. Its quorum must intersect that of `recover`, which may restore a backup on other machines

@@ -62,3 +62,21 @@ func TestKnownIssueReadOnlyWitnessesAllowNoElection(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+func TestKnownIssueOneOfTwoRacksVerifiesNoInterruptedMetadataServer(t *testing.T) {
+	runSimulation(t, halfQuorumLayout.configure, func(_ *testing.T, f *fixture) {
+		f.putObjects()
+		f.waitForHalfQuorum()
+		powerOffNodes(f.listNodesInRack("a"))
+		time.Sleep(10 * time.Second)
+		f.requireContents()
+		f.Network.Isolate(f.listNodesInRack("c")[0].Config.Name)
+		time.Sleep(3 * time.Second)
+		f.Network.Heal()
+		f.requireKnownOutage()
+
+		f.startNodes(f.listNodesInRack("a")...)
+		time.Sleep(time.Minute)
+		f.requireContents()
+	})
+}
