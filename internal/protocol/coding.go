@@ -8,9 +8,22 @@ func ComputeMinRewrittenDataCount(size uint32) uint32 {
 	return (size + maxShareBytes - 1) / maxShareBytes
 }
 
+// ComputeSufficientDataCount returns a k with which a rewrite holds every stripe within b.
+func (b *CodingBounds) ComputeSufficientDataCount() uint32 {
+	return cmp.Or(b.SufficientDataCount, b.MaxDataCount)
+}
+
+// SetSufficientDataCount records that a rewrite with dataCount, which is positive, holds every stripe within b.
+func (b *CodingBounds) SetSufficientDataCount(dataCount uint32) {
+	b.SufficientDataCount = 0
+	if dataCount < b.MaxDataCount {
+		b.SufficientDataCount = dataCount
+	}
+}
+
 // ComputeMaxRecodedDataCount bounds the k of any stripe within b after its re-coding to dataCount.
 func (b *CodingBounds) ComputeMaxRecodedDataCount(dataCount uint32) uint32 {
-	return max(dataCount, min(b.MaxDataCount, ComputeMinRewrittenDataCount(maxStripeBytes)))
+	return max(dataCount, min(b.ComputeSufficientDataCount(), ComputeMinRewrittenDataCount(maxStripeBytes)))
 }
 
 // ResolveCoding returns the coding that a policy selects. It never has fewer parity fragments than the cluster's, which
@@ -34,9 +47,11 @@ func (b *CodingBounds) MergeBounds(other *CodingBounds) {
 	if other.GetMinParityCount() == 0 {
 		return
 	}
+	sufficientCount := max(b.ComputeSufficientDataCount(), other.ComputeSufficientDataCount())
 	b.MinParityCount = min(cmp.Or(b.MinParityCount, other.MinParityCount), other.MinParityCount)
 	b.MaxDataCount = max(b.MaxDataCount, other.MaxDataCount)
 	b.MaxFragmentCount = max(b.MaxFragmentCount, other.MaxFragmentCount)
+	b.SetSufficientDataCount(sufficientCount)
 }
 
 // ComputeStoredBounds returns the bounds of the present coding, and of the stripes that earlier ones have left.

@@ -27,8 +27,10 @@ type CodingBounds struct {
 	MinParityCount   uint32                 `protobuf:"varint,1,opt,name=min_parity_count,json=minParityCount,proto3" json:"min_parity_count,omitempty"`
 	MaxDataCount     uint32                 `protobuf:"varint,2,opt,name=max_data_count,json=maxDataCount,proto3" json:"max_data_count,omitempty"`
 	MaxFragmentCount uint32                 `protobuf:"varint,3,opt,name=max_fragment_count,json=maxFragmentCount,proto3" json:"max_fragment_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A k below max_data_count with which a rewrite holds each stripe, or 0 if none is known.
+	SufficientDataCount uint32 `protobuf:"varint,4,opt,name=sufficient_data_count,json=sufficientDataCount,proto3" json:"sufficient_data_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CodingBounds) Reset() {
@@ -78,6 +80,13 @@ func (x *CodingBounds) GetMaxDataCount() uint32 {
 func (x *CodingBounds) GetMaxFragmentCount() uint32 {
 	if x != nil {
 		return x.MaxFragmentCount
+	}
+	return 0
+}
+
+func (x *CodingBounds) GetSufficientDataCount() uint32 {
+	if x != nil {
+		return x.SufficientDataCount
 	}
 	return 0
 }
@@ -274,11 +283,12 @@ var File_coding_proto protoreflect.FileDescriptor
 
 const file_coding_proto_rawDesc = "" +
 	"\n" +
-	"\fcoding.proto\x12\acpstore\"\x8c\x01\n" +
+	"\fcoding.proto\x12\acpstore\"\xc0\x01\n" +
 	"\fCodingBounds\x12(\n" +
 	"\x10min_parity_count\x18\x01 \x01(\rR\x0eminParityCount\x12$\n" +
 	"\x0emax_data_count\x18\x02 \x01(\rR\fmaxDataCount\x12,\n" +
-	"\x12max_fragment_count\x18\x03 \x01(\rR\x10maxFragmentCount\"\x8e\x02\n" +
+	"\x12max_fragment_count\x18\x03 \x01(\rR\x10maxFragmentCount\x122\n" +
+	"\x15sufficient_data_count\x18\x04 \x01(\rR\x13sufficientDataCount\"\x8e\x02\n" +
 	"\rStoredCodings\x12-\n" +
 	"\x06bounds\x18\x01 \x01(\v2\x15.cpstore.CodingBoundsR\x06bounds\x12)\n" +
 	"\x11grace_end_unix_ms\x18\x02 \x01(\x03R\x0egraceEndUnixMs\x12\x1f\n" +

@@ -27,6 +27,7 @@ func (m *CodingBounds) CloneVT() *CodingBounds {
 	r.MinParityCount = m.MinParityCount
 	r.MaxDataCount = m.MaxDataCount
 	r.MaxFragmentCount = m.MaxFragmentCount
+	r.SufficientDataCount = m.SufficientDataCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -96,6 +97,9 @@ func (this *CodingBounds) EqualVT(that *CodingBounds) bool {
 		return false
 	}
 	if this.MaxFragmentCount != that.MaxFragmentCount {
+		return false
+	}
+	if this.SufficientDataCount != that.SufficientDataCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -208,6 +212,11 @@ func (m *CodingBounds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SufficientDataCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SufficientDataCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.MaxFragmentCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFragmentCount))
@@ -393,6 +402,9 @@ func (m *CodingBounds) SizeVT() (n int) {
 	if m.MaxFragmentCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxFragmentCount))
 	}
+	if m.SufficientDataCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SufficientDataCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -540,6 +552,25 @@ func (m *CodingBounds) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFragmentCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SufficientDataCount", wireType)
+			}
+			m.SufficientDataCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SufficientDataCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

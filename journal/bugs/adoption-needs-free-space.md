@@ -60,3 +60,6 @@ The first version counted a pack that needed no change as adopted. While one dis
 that release's nodes, without a divergence, and simulated 80 recoveries with crashes and repeated restores. It found two more cases that need a copy: a partly adopted attempt, and storage servers of v0.5.0.
 The [known issue](../../docs/known-issues.md#a-recovery-on-full-disks) has no test of the latter, or of a changed placement rule.
 The random test had been limited to one removed server in each zone, after 6 of 300 seeds left stripes unspread. That hid no bug: their zones had too few servers for 6+3. The test now draws them again, and computes that.
+
+The script `drained_dead_server_blocks_adoption` no longer reaches its trigger: object layout 3 puts its numbered files in one large pack, and it needs packs with a k of 1.
+A copy that only adds `object_layout = 2` passes. Without the rule that gives up a draining disk, that copy leaves 15 files unreadable.

@@ -41,8 +41,7 @@ The other commands project the map before and after, with the planner's own choi
 *Cost.* More commands need `--force`: those that end the survival of a rack, or of a zone's puts. Status says `no`, and 0 storage machines, while a shard has not named its suspect disks.
 After a bucket gives up a wide coding, the shards scan their stripes for 0.1% of the time until none is left. A put or a get does nothing more.
 
-*Limits.* The space check assumes that all data has each coding in turn. A bucket's update has no `--force` for it. After a census has seen a bucket's 6+3, the checks assume that large stripes need a k of 6,
-although the cluster's 4+2 has written none that large.
+*Limits.* The space check assumes that all data has each coding in turn. A bucket's update has no `--force` for it.
 
 ## Tests
 
@@ -52,3 +51,13 @@ The cases above are in `TestCommandsThatEndTheSurvivalOfAZoneAreRefused`, `TestR
 `TestClusterInAnOutageSurvivesNothing`, `TestUnwritableWitnessesCountTowardNoQuorum` and `TestServerWithoutWitnessesCountsTowardNoMajority`.
 
 `TestDrainKeepsAMajorityOutsideMaintenance` now forces its drain, which leaves two racks. Its assertions are the same.
+
+## Review
+
+A reviewer, which was a model, has read this fix and found one regression. In three zones with 4+2, once any bucket had given up 6+3, every bucket's `--recode-after` and `--coding default` were refused, with no override.
+The bounds then had a k of 6, from which the checks concluded that a stripe might be too large for 4+2. But a re-coding enlarges no stripe.
+
+The bounds now also have `sufficient_data_count`, which the census computes from the sizes of the stripes, and which a bucket's coding leaves unchanged. A server of v0.5.0 omits it, and the checks then use the highest k as before.
+Test: `TestBucketReturnsFromAWideCodingUnlessAStripeIsTooLarge`.
+
+With 1,000 servers, 12,000 disks, 256 shards and 2,000 buckets, the assessment took 35 ms of CPU time, and the check of a drain or a bucket's coding up to 0.26 s.

@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -115,6 +116,52 @@ func TestRecodedFullStripeSurvivesTheLossOfAZone(t *testing.T) {
 			})
 		})
 	}
+}
+
+// In three zones, 4+2 fits and 6+2 does not. Only a stripe that a cluster's k of 6 has filled needs the latter.
+func TestBucketReturnsFromAWideCodingUnlessAStripeIsTooLarge(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		useThreeZones(options)
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		updateBucket := func(update client.BucketUpdate) error {
+			return f.store.UpdateBucket(t.Context(), bucketName, update)
+		}
+		stopRecoding := client.BucketUpdate{StopsRecoding: true}
+		useDefault := client.BucketUpdate{Coding: &client.Coding{}}
+		waitForCensus := func() {
+			f.WaitUntil(time.Hour, func() error {
+				if !f.refreshView().Settings().StoredCodings.IsCounted {
+					return errors.New("the shards have not yet counted their codings")
+				}
+				return nil
+			})
+		}
+		f.waitForHealthyStatus()
+		f.putObject("key", 4*protocol.MaxFragmentBytes)
+		for _, isCounted := range []bool{false, true} {
+			f.setCoding(wideCoding, 0)
+			time.Sleep(compactionTime)
+			require.Contains(t, f.listCodings("key"), "6+3")
+			require.NoError(t, updateBucket(stopRecoding))
+			if isCounted {
+				waitForCensus()
+			}
+			require.NoError(t, updateBucket(useDefault))
+			time.Sleep(compactionTime)
+			require.Contains(t, f.listCodings("key"), "4+2")
+		}
+
+		require.NoError(t, updateBucket(stopRecoding))
+		f.changeCoding(6, 3, false)
+		time.Sleep(time.Minute)
+		f.putObject("large", 6*protocol.MaxFragmentBytes)
+		f.changeCoding(4, 2, false)
+		require.ErrorContains(t, updateBucket(useDefault), "re-coded as 6+2")
+		waitForCensus()
+		require.ErrorContains(t, updateBucket(useDefault), "re-coded as 5+2")
+	})
 }
 
 func TestFragmentAboveTheClientLimitIsAdoptedRebuiltAndMoved(t *testing.T) {

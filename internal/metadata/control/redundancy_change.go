@@ -70,7 +70,11 @@ func (d *draft) recordReplacedCodings(previous []survival.Coding, now time.Time)
 		hasLessParity := coding.ParityCount < d.Settings.ParityFragmentCount
 		if (isWider || hasLessParity) && !isConfigured[coding] {
 			d.startGracePeriod(d.Settings, now)
-			d.Settings.StoredCodings.Bounds.MergeBounds(protocol.NewCodingBounds(coding.DataCount, coding.ParityCount))
+			stored := d.Settings.StoredCodings.Bounds
+			replaced := protocol.NewCodingBounds(coding.DataCount, coding.ParityCount)
+			// A re-coding enlarges no stripe.
+			replaced.SetSufficientDataCount(stored.ComputeSufficientDataCount())
+			stored.MergeBounds(replaced)
 		}
 	}
 }

@@ -141,7 +141,7 @@ func (d *draft) checkStripeWidths(previous *protocol.Settings, after layout, obs
 	}
 	startsRecoding := settings.RecodesAllBuckets && !previous.RecodesAllBuckets
 	// A higher k allows larger stripes, whose re-coding may then need more fragments.
-	hasMoreData := stored.MaxDataCount > previous.ComputeStoredBounds().MaxDataCount
+	hasMoreData := stored.ComputeSufficientDataCount() > previous.ComputeStoredBounds().ComputeSufficientDataCount()
 	if !hasMoreParity && !hasMoreData && !isTighter && !startsRecoding {
 		return err
 	}

@@ -87,7 +87,9 @@ func (l *leader) fencePlacements(fenceEpoch, mapEpoch uint64) error {
 // addToCensus includes a retired stripe in the bounds, since readers may still use it.
 func (l *leader) addToCensus(census *protocol.CodingCensus, record shard.StripeRecord, settings *protocol.Settings) {
 	present := getStripeCoding(record.Stripe)
-	census.Bounds.MergeBounds(protocol.NewCodingBounds(present.dataCount, present.parityCount))
+	bounds := protocol.NewCodingBounds(present.dataCount, present.parityCount)
+	bounds.SetSufficientDataCount(max(protocol.ComputeMinRewrittenDataCount(record.Stripe.Size), 1))
+	census.Bounds.MergeBounds(bounds)
 	census.StripeCount++
 	if present.parityCount < settings.ParityFragmentCount {
 		census.LowParityCount++

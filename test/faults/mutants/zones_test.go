@@ -17,7 +17,7 @@ func TestEachRuleOfZonesHasAFailingTest(t *testing.T) {
 		"zone-change": makeRule("metadata/control/zones.go", " && d.holdsData(node.Id) {", " && false {",
 			clusterTests, "TestCorrectedZoneSurvivesItsLoss"),
 		"zone-maintenance": makeRule("cluster/survival/cluster.go",
-			` && (s.spread.DescribeUnspreadStripes() == "")`, "",
+			`s.spread.DescribeUnspreadStripes() == ""`, "s.spread.UnscannedShardCount == 0",
 			clusterTests, "TestConcentratedStripesAreReportedAndRefuseZoneMaintenance"),
 		"mark-locations": makeRule("metadata/shard/concentrated.go", " && slices.Equal(stripe.DiskIds, mark.DiskIds)",
 			"", shardTests, "TestMarkFollowsTheLatestPlacementOfItsStripe"),
