@@ -13,3 +13,6 @@ If the direct poll fails or takes 0.2 s, and the heartbeats still arrive, the le
 
 Tests: `TestVerdictIsOutageWhileMostMetadataDisksHang`, `TestVerdictIsOutageWhileASoleVoterLacksItsLease`, `TestUnwritableWitnessesCountTowardNoQuorum`, `TestFailedLinkOfTheControlLeaderIsNoOutage`.
 Scripts: `healthy_while_metadata_disks_hang`, `healthy_while_sole_voter_lacks_lease`, `link_failure_reports_outage`.
+
+A reviewer, which was a model, has read this fix and found one gap. `status --wait` passed while too few witnesses could save their state, so the next step of a rolling restart stopped all puts.
+It now fails then, unless a disk is full before the confirmation of a recovery. `TestUnwritableWitnessesCountTowardNoQuorum` covers it.

@@ -118,6 +118,7 @@ func TestUnwritableWitnessesCountTowardNoQuorum(t *testing.T) {
 		follower := f.findControlFollower()
 		require.Zero(t, f.readStatus().Survival.MetadataMachineCount)
 		require.ErrorContains(t, f.startNodeMaintenance(follower), "every shard would stop")
+		require.Contains(t, f.readStatus().ListProblems(), "too few witnesses can save their state")
 		follower.Kill()
 		time.Sleep(10 * time.Second)
 		f.requirePutToFail()

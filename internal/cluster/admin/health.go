@@ -104,6 +104,10 @@ func (s *Status) ListProblems() (problems []string) {
 	if s.Details.GetIsWitnessGroupChanging() && !suspended.witnessChange {
 		problems = append(problems, "the witness group is changing")
 	}
+	// The restart of any metadata server would stop its shards. A full disk may be the cause until a confirmation.
+	if (len(s.Witnesses.Problems) > 0) && !s.hasWritableWitnessQuorum(view) && !suspended.copying {
+		problems = append(problems, "too few witnesses can save their state")
+	}
 	// A lost disk matters only until its stripes are rebuilt, and those count as degraded.
 	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount-s.lostOfflineDiskCount))
 	if !suspended.drainCompletion {

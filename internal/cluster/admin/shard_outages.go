@@ -25,6 +25,15 @@ const (
 
 func (n NodeStatus) lacksWitnesses() bool { return n.IsUnverified || n.LacksGenerationLease }
 
+// hasWritableWitnessQuorum reports whether a quorum of the witnesses is up and can save its state.
+func (s *Status) hasWritableWitnessQuorum(view *clustermap.View) bool {
+	hasFailure := map[protocol.NodeID]bool{}
+	for _, reported := range s.Details.Nodes {
+		hasFailure[reported.NodeId] = reported.IsDown || (reported.WitnessFailure != "")
+	}
+	return view.IsWitnessQuorum(clustermap.BasicQuorum, func(id protocol.NodeID) bool { return !hasFailure[id] })
+}
+
 // listShardOutages describes the shards that have a leader and cannot serve.
 func (s *Status) listShardOutages() (outages []string) {
 	view := clustermap.New(s.Details.Map)
@@ -32,11 +41,7 @@ func (s *Status) listShardOutages() (outages []string) {
 	for _, node := range s.Nodes {
 		nodesByID[node.ID] = node
 	}
-	hasFailure := map[protocol.NodeID]bool{}
-	for _, reported := range s.Details.Nodes {
-		hasFailure[reported.NodeId] = reported.IsDown || (reported.WitnessFailure != "")
-	}
-	canRecord := view.IsWitnessQuorum(clustermap.BasicQuorum, func(id protocol.NodeID) bool { return !hasFailure[id] })
+	canRecord := s.hasWritableWitnessQuorum(view)
 	shardCounts := map[shardOutage]int{}
 	for _, group := range s.Details.Groups {
 		if group.GroupId == protocol.ControlGroupID {
