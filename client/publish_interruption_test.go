@@ -240,20 +240,24 @@ func TestSlowPublishKeepsItsMembers(t *testing.T) {
 
 // The first publisher stalls before each request in turn. It continues at another point of the second one each time.
 func TestStalledPublisherAndItsSuccessorDoNotBothFail(t *testing.T) {
+	writeOnceGrant := admin.Grant{Bucket: writeOnceBucket, CanCreate: true}
 	for name, test := range map[string]struct {
-		grant       admin.Grant
-		hasOtherKey bool
+		grant admin.Grant
+		// secondGrant, if set, is that of another access key.
+		secondGrant *admin.Grant
 	}{
-		"write grant":  {grant: readWriteGrant},
-		"create grant": {grant: readCreateGrant},
-		"other key":    {grant: admin.Grant{Bucket: writeOnceBucket, CanCreate: true}, hasOtherKey: true},
+		"write grant":       {grant: readWriteGrant},
+		"create grant":      {grant: readCreateGrant},
+		"other key":         {grant: writeOnceGrant, secondGrant: &writeOnceGrant},
+		"first may delete":  {grant: readWriteGrant, secondGrant: &readCreateGrant},
+		"second may delete": {grant: readCreateGrant, secondGrant: &readWriteGrant},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runAtEachRequest(t, func(t *testing.T, f *fixture) {
 				first := f.newInterruptionTest("first", test.grant)
 				second := first
-				if test.hasOtherKey {
-					second = f.newInterruptionTest("second", test.grant)
+				if test.secondGrant != nil {
+					second = f.newInterruptionTest("second", *test.secondGrant)
 				}
 				for requestIndex, isInterrupted := 0, true; isInterrupted; requestIndex++ {
 					isInterrupted = first.racePublishers(second, requestIndex)

@@ -11,8 +11,10 @@ Without one, a publisher that meets another's new object deletes its own uploads
 so it either keeps the object, or finds the key absent and uploads it. The try itself has sent no manifest.
 
 **Cost.** Only after such a race, the deleted files are uploaded again. A resumed publish compares before it uploads, instead of at the same time.
-A publisher whose claim was taken renews its files. If only one of the two may delete, both can still fail, and the other one then succeeds when it is repeated.
+A publisher whose claim was taken renews its files.
+
+**Different grants.** A reviewer (a model) has read this, and reproduced that both still failed if only one had a run upload: that one gave up before the other had deleted its uploads.
+It now waits for that delete or for a manifest, and then tries again. The wait changes nothing stored. It ends after 15 s, which a conflict with a dead publisher's object now costs.
+If the other one stalls again for that long, both fail, and the one with the run upload succeeds when it is repeated.
 
 **Test.** `TestStalledPublisherAndItsSuccessorDoNotBothFail` stalls the first one before each request in turn. `TestIdleClaimPassesToAnotherSource` now requires that the earlier intent ends, from revision 5.
-
-A reviewer (a model) has read this, and found no fault.

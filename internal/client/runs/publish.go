@@ -484,7 +484,11 @@ func (p *publication) findOrUpload(
 		return info, err
 	}
 	if !stored.hasSameContent(*file) {
-		return info, p.explainReplacement(ctx, stored)
+		err = p.waitForWithdrawal(ctx, info)
+		if err == nil {
+			err = p.explainReplacement(ctx, stored)
+		}
+		return info, err
 	}
 	file.Version = stored.Version
 	return info, nil

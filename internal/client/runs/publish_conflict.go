@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
@@ -214,6 +216,33 @@ func (p *publication) withdrawFromRace(ctx context.Context) error {
 	}
 	p.conflicts = nil
 	return errCommitInterrupted
+}
+
+// waitForWithdrawal is the counterpart of withdrawFromRace for a publisher that has committed members, which it
+// never deletes. It fails with errCommitInterrupted once the conflicting version is gone. It returns nil if that stays:
+// its publisher has committed a manifest, or has not deleted it within the timeout of a claim.
+func (p *publication) waitForWithdrawal(ctx context.Context, conflict objectio.ObjectInfo) error {
+	if !p.isDirectoryVerified || !conflict.IsImmutable || p.isWriteOnce() {
+		return nil
+	}
+	for deadline := time.Now().Add(p.client.getClaimTimeout(p.bucket)); time.Now().Before(deadline); {
+		_, err := p.client.objects.Stat(ctx, p.bucket, joinKey(p.prefix, ManifestName))
+		if !errors.Is(err, objectio.ErrNotFound) {
+			return err
+		}
+		err = async.Sleep(ctx, claimPollInterval)
+		if err != nil {
+			return objectio.ConvertLocalError(ctx, err)
+		}
+		current, err := p.client.objects.Stat(ctx, p.bucket, conflict.Key)
+		if (err != nil) && !errors.Is(err, objectio.ErrNotFound) {
+			return err
+		}
+		if current.Version != conflict.Version {
+			return errCommitInterrupted
+		}
+	}
+	return nil
 }
 
 // deleteUploads deletes the versions of files that this try has written. Whoever else lists one in a manifest renews
