@@ -1313,6 +1313,7 @@ func (c *Client) HasListedKey(
 // manifest lacks its content type.
 // If that call had begun to commit invisible files, it publishes their state, and then compares the directory with it.
 // With Until and the marker of that call, a difference is only a warning.
+// So a call that leaves such a state fails with ErrOutcomeUnknown.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.

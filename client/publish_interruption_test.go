@@ -411,3 +411,27 @@ func TestUploadsDoNotCompleteTheRecordOfDeletedFiles(t *testing.T) {
 		require.Positive(t, deletedCount)
 	})
 }
+
+// A failure other than ErrOutcomeUnknown means that no later call publishes that directory.
+func TestFailedPublishThatALaterOneFinishesHasAnUnknownOutcome(t *testing.T) {
+	runAtEachRequest(t, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		killed := i.killAtEachRequest()
+		time.Sleep(3 * interruptionStageTimeout)
+		store, _ := i.newPublisherClient("successor")
+		finishedCount := 0
+		for _, p := range killed {
+			_, err := store.Publish(f.ctx, writeRun(t, generateSpreadRun(false)), bucket, p.prefix, i.options)
+			if err == nil {
+				continue
+			}
+			finishedCount++
+			require.ErrorIs(t, err, client.ErrPreconditionFailed)
+			if p.err != nil {
+				require.ErrorIs(t, p.err, client.ErrOutcomeUnknown)
+				require.NotErrorIs(t, p.err, client.ErrUnavailable)
+			}
+		}
+		require.Greater(t, finishedCount, 3)
+	})
+}

@@ -106,6 +106,7 @@ type publication struct {
 // manifest lacks its content type.
 // If that call had begun to commit invisible files, it publishes their state, and then compares the directory with it.
 // With Until and the marker of that call, a difference is only a warning.
+// So a call that leaves such a state fails with ErrOutcomeUnknown.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.
@@ -126,7 +127,8 @@ func (c *Client) Publish(
 		publish = p.publishUntil
 	}
 	run, err := publish(ctx, directory)
-	p.closeStager(ctx, err)
+	isAborted := p.closeStager(ctx, err)
+	err = p.explainRecordedFailure(ctx, err, isAborted)
 	if (p.finishedCommit != nil) && errors.Is(err, objectio.ErrPreconditionFailed) {
 		err = fmt.Errorf("the run is now published in the state that an interrupted publish had verified, "+
 			"and the directory differs from that: %w", err)

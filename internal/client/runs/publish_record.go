@@ -55,6 +55,27 @@ func (p *publication) recordCommit(ctx context.Context, intent objectio.Conditio
 	return p.stager.upload.RecordCommit(ctx, content, hashFiles(p.manifest.Files), intent)
 }
 
+// explainRecordedFailure converts callErr to ErrOutcomeUnknown if the call's commit record may be, or has been,
+// finished. It does not wrap callErr then, whose sentinel means that the run will never be committed.
+func (p *publication) explainRecordedFailure(ctx context.Context, callErr error, isAborted bool) error {
+	isFinished := p.finishedCommit != nil
+	switch {
+	case (callErr == nil) || !p.hasSentCommitRecord || errors.Is(callErr, objectio.ErrOutcomeUnknown):
+		return callErr
+	case errors.Is(callErr, objectio.ErrPreconditionFailed) && (isAborted || isFinished):
+		return callErr
+	case errors.Is(callErr, objectio.ErrFileChanged) && !isFinished:
+		// The call has needed a local file again, so the record lacks that one.
+		return callErr
+	}
+	err := fmt.Errorf("%w: the commit has begun, and the next publish with this access key may finish it, "+
+		"so repeat this one: %s", objectio.ErrOutcomeUnknown, callErr.Error())
+	if ctx.Err() != nil {
+		return errors.Join(err, ctx.Err())
+	}
+	return err
+}
+
 // hashFiles returns CommitRecord.files_hash.
 func hashFiles(files []ManifestFile) uint64 {
 	hasher := xxh3.New()

@@ -53,9 +53,9 @@ func (p *publication) startStager(ctx context.Context, upload *objectio.RunUploa
 
 // closeStager discards the run upload after a successful call, and if a refusal would leave it for multipart_timeout.
 // After any other failure, the next call continues it.
-func (p *publication) closeStager(ctx context.Context, callErr error) {
+func (p *publication) closeStager(ctx context.Context, callErr error) (isAborted bool) {
 	if p.stager == nil {
-		return
+		return false
 	}
 	p.stager.stopRenewals()
 	if callErr == nil {
@@ -70,8 +70,10 @@ func (p *publication) closeStager(ctx context.Context, callErr error) {
 			// The directory may have lost files that an earlier call has staged.
 			abort = p.stager.upload.AbortInAllShards
 		}
-		_ = abort(ctx) // After a failure, multipart_timeout discards it.
+		// After a failure, multipart_timeout discards it.
+		return abort(ctx) == nil
 	}
+	return false
 }
 
 // loadMembers finds what is staged in the shards of the files of p.manifest.
