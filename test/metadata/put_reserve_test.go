@@ -99,6 +99,9 @@ func TestRecodingThatDoesNotFitLeavesSpaceForPuts(t *testing.T) {
 }
 
 func TestRecodingThatFreesSpaceLeavesSpaceForPutsMeanwhile(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates many read leases")
+	}
 	configure := func(options *simcluster.Options) {
 		options.StorageCount = 12
 		options.Settings.ReadLease.Duration = time.Minute

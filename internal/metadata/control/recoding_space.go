@@ -12,7 +12,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const usageTimeout = 5 * time.Second
+const (
+	usageTimeout = 5 * time.Second
+	// maxRecodedUsedRatio is below the ratio at which the shards pause, since they allow for the map's lag.
+	maxRecodedUsedRatio = 1 - 1.2*protocol.RecodingReserveRatio
+)
 
 // bucketSizes holds the bytes of each bucket's current and retained versions, unless err is set.
 type bucketSizes struct {
@@ -71,7 +75,7 @@ func (d *draft) checkRecodingSpace(buckets []*protocol.Bucket, after layout, obs
 	if (observed.bucketSizes.err != nil) || (recodedBytes <= d.sumStoredBytes(observed)) {
 		return observed.bucketSizes.err
 	}
-	after.requiredBytes = uint64(float64(recodedBytes) / (1 - protocol.RecodingReserveRatio))
+	after.requiredBytes = uint64(float64(recodedBytes) / maxRecodedUsedRatio)
 	usableBytes := d.project(after.omitLost(), observed).ComputeUsableBytes()
 	if usableBytes < after.requiredBytes {
 		return newRefusal("the re-coded data would need about %s, and %s with the reserve for puts, but distinct "+
