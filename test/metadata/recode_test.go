@@ -120,6 +120,9 @@ func TestRecodedFullStripeSurvivesTheLossOfAZone(t *testing.T) {
 
 // In three zones, 4+2 fits and 6+2 does not. Only a stripe that a cluster's k of 6 has filled needs the latter.
 func TestBucketReturnsFromAWideCodingUnlessAStripeIsTooLarge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the re-coding of full stripes takes a minute under the race detector")
+	}
 	configure := func(options *simcluster.Options) {
 		configureShortTimers(options)
 		useThreeZones(options)
