@@ -11,8 +11,12 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
+
+const shortRepairDelay = 20 * time.Second
 
 // manyPartUpload has so many stripes that one has a fragment on each of any three storage servers.
 type manyPartUpload struct {
@@ -96,6 +100,48 @@ func TestCompletionKeepsPartsDuringAnOutage(t *testing.T) {
 		require.NoError(t, nodes[0].Start())
 		require.NoError(t, upload.completeUpload())
 		upload.requireReadableObject()
+	})
+}
+
+// loseStorageServers stops three storage servers until the map shows them as lost.
+func (f *fixture) loseStorageServers() []*simcluster.Node {
+	nodes := f.listStorageNodes()[:3]
+	for _, node := range nodes {
+		node.Kill()
+	}
+	time.Sleep(shortRepairDelay + 30*time.Second)
+	return nodes
+}
+
+func configureShortRepairDelay(options *simcluster.Options) {
+	options.StorageCount = 9
+	options.Settings.RepairDelay.Duration = shortRepairDelay
+}
+
+func TestCompletionKeepsPartsOnLostServers(t *testing.T) {
+	runInConfiguredCluster(t, configureShortRepairDelay, func(t *testing.T, f *fixture) {
+		upload := f.stageManyParts()
+		nodes := f.loseStorageServers()
+		require.ErrorIs(t, upload.completeUpload(), client.ErrUnavailable)
+		require.NoError(t, nodes[0].Start())
+		require.NoError(t, upload.completeUpload())
+		upload.requireReadableObject()
+	})
+}
+
+// The next put of the key may resume this upload, so its parts must not wait for the servers.
+func TestCommitOfAPutDiscardsPartsOnLostServers(t *testing.T) {
+	runInConfiguredCluster(t, configureShortRepairDelay, func(t *testing.T, f *fixture) {
+		// Each stripe then has a fragment on each of the first six servers.
+		for _, node := range f.listStorageNodes()[6:] {
+			f.Network.Block("client", node.Config.Name)
+		}
+		source := bytes.NewReader(make([]byte, objectio.MinResumableBytes))
+		staged, err := f.store.Stage(f.ctx, bucket, "key", source, client.PutOptions{})
+		require.NoError(t, err)
+		f.loseStorageServers()
+		_, err = staged.Commit(f.ctx, client.CommitOptions{})
+		require.ErrorIs(t, err, client.ErrAttemptExpired)
 	})
 }
 

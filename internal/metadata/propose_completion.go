@@ -36,18 +36,23 @@ func (s *Server) scheduleCompletion(view *clustermap.View, call *rpc.Call, reque
 func (s *Server) checkPartReadability(
 	view *clustermap.View, machine *shard.Shard, command *protocol.Command, unreadableDisks map[protocol.DiskID]bool,
 ) error {
-	unreadableNumbers, err := machine.FindUnreadableParts(s.host.DB(), command, unreadableDisks)
-	if (err != nil) || (len(unreadableNumbers) == 0) {
+	unreadable, err := machine.FindUnreadableParts(s.host.DB(), command, unreadableDisks)
+	if (err != nil) || (len(unreadable.Numbers) == 0) {
 		return err
 	}
 	if view.Settings().GetEffectiveRevision() >= protocol.Revision5 {
-		maps.DeleteFunc(unreadableDisks, func(id protocol.DiskID, _ bool) bool { return !view.IsDiskGone(id) })
-		command.LostPartNumbers, err = machine.FindUnreadableParts(s.host.DB(), command, unreadableDisks)
-	}
-	if (err != nil) || (len(command.LostPartNumbers) > 0) {
-		return err
+		// The parts of a multipart upload are acknowledged, so they wait for lost disks. Those of a put must not,
+		// since each repetition of the put would resume them.
+		maps.DeleteFunc(unreadableDisks, func(id protocol.DiskID, _ bool) bool {
+			return !view.IsDiskGone(id, !unreadable.IsMultipart)
+		})
+		lost, err := machine.FindUnreadableParts(s.host.DB(), command, unreadableDisks)
+		if (err != nil) || (len(lost.Numbers) > 0) {
+			command.LostPartNumbers = lost.Numbers
+			return err
+		}
 	}
 	return protocol.Errorf(protocol.Code_UNAVAILABLE,
 		"%d parts, beginning with part %d, have a stripe with too few reachable disks",
-		len(unreadableNumbers), unreadableNumbers[0])
+		len(unreadable.Numbers), unreadable.Numbers[0])
 }

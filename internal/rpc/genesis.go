@@ -40,6 +40,17 @@ func (c *serverConnection) checkGenesis() error {
 	return err
 }
 
+// checkRequestGenesis logs its refusal, since the handshake may have preceded the server's genesis.
+func (c *serverConnection) checkRequestGenesis() error {
+	err := c.checkGenesis()
+	if err != nil {
+		c.server.logWarning(
+			"refused request", "remote_address", c.socket.RemoteAddr(), "key_id", c.keyID, "error", err,
+		)
+	}
+	return err
+}
+
 // HasRefusedOtherGenesis reports whether the server has refused a client of another genesis within interval.
 func (s *Server) HasRefusedOtherGenesis(interval time.Duration) bool {
 	mismatchTime := s.genesisMismatchTime.Load()

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"bytes"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -55,6 +57,25 @@ func TestRequestNeverReachesAnotherGenesis(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Such a client blocks the first bucket of a cluster, so the operator must be able to find it.
+func TestServerLogsAClientThatConnectedBeforeItsGenesis(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var serverID atomic.Uint64
+		var output bytes.Buffer
+		options := ServerOptions{GetGenesisID: serverID.Load, Logger: slog.New(slog.NewTextHandler(&output, nil))}
+		f := startFixture(t, simnet.New().Host("server"), "server:1", true, options)
+		f.poolOptions.GetGenesisID = func() uint64 { return 1 }
+		pool := f.newPool(t)
+		pool.Connect(f.address)
+		time.Sleep(time.Second)
+		serverID.Store(2)
+		_, err := pool.Call(t.Context(), f.address, Request{Method: methodEcho})
+		require.True(t, protocol.IsGenesisMismatch(err), "%v", err)
+		synctest.Wait()
+		require.Regexp(t, `remote_address=server:\d+ .*genesis ID 1`, output.String())
+	})
 }
 
 func TestRequestQueuedDuringHandshakeNeverReachesAnotherGenesis(t *testing.T) {

@@ -293,7 +293,7 @@ func (c *serverConnection) beginRequest(p prefix) {
 		err = c.checkNodeRelease(p.method)
 	}
 	if err == nil {
-		err = c.checkGenesis()
+		err = c.checkRequestGenesis()
 	}
 	if err == nil {
 		err = c.admitRequest(call, p, handler.access)

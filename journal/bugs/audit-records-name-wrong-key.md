@@ -8,3 +8,5 @@ Found by a tester (a model).
 | A search on the status page was a read by the key `node`. | The page's lookup named no caller. | It names the user who has logged in, and the browser's address. |
 
 **Tests.** `TestRefusedDeletionOfRetainedVersionIsRecorded`, `TestSearchIsAuditedUnderTheKeyOfTheUser`.
+
+**Review.** A model that had not written the change read the fix for `resolve`, and found no flaw.

@@ -24,3 +24,5 @@ The server compares it with its own map before any handler runs, and a leader ag
 **Tests.** `TestBucketWithARepeatedIDShowsNoObjectOfTheFirst`, `TestServerWithTheLostNameRefusesRequestsForTheNewBucket`.
 
 **Review.** A model that had not written the change checked that no row changes below revision 5, and that v0.5.0 applies the new stamp like none. After a restore that had lost an empty bucket, the next bucket worked.
+
+Another model read the hash in the requests, saw its test fail without it, and found no flaw. That test does not need the second check of a forwarded lookup.

@@ -15,3 +15,14 @@ audited reads stall for up to 10 s before its shards move. Other buckets share o
 **Limit.** Refusals are still synced every 250 ms, since they disclose nothing.
 
 **Tests.** `TestStoppedServerLosesNoAnsweredRead` and `TestReadIsDurableOrRefused`, which replace the weaker `TestStoppedServerLosesOnlyItsLatestReads` and `TestCloseSavesUnwrittenReads`.
+
+**Review.** A model that had not written the change found no flaw. The tester's script passed in three of three runs, and so did the short fault tests in one. `TestReadsAreRefusedWhileTheirLogFails` is stricter about the refusal,
+but no longer checks that a refused read has no record, which is not promised any more. The model measured `bench --workload peak-static --mix stat=1 --audit-reads` for 5 s, in three alternating runs.
+Three metadata servers and the generator shared six cores and a virtual disk with other load, so only large differences count.
+
+| In flight | | Lookups a second | Median, ms | p99, ms |
+|---|---|---|---|---|
+| 1 | before | 3,499; 2,896; 3,358 | 0.20; 0.25; 0.23 | 2.7; 3.0; 2.6 |
+| 1 | after | 543; 394; 284 | 1.14; 1.90; 1.33 | 7.5; 8.0; 55 |
+| 256 | before | 28,526; 28,717; 26,611 | 7.1; 7.3; 7.8 | 36; 36; 38 |
+| 256 | after | 30,443; 42,116; 25,721 | 7.1; 5.3; 8.0 | 29; 18; 43 |

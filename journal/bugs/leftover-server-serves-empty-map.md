@@ -44,9 +44,14 @@ a condition won twice, and `recover` then refused to dissolve that cluster.
 **Fix.** The original nodes and clients keep calling the metadata servers, which refuse their genesis. For 30 s after such a refusal, the leader of a cluster that has never had a bucket confirms no map.
 Clients and gateways since v0.4.0 need a confirmed map to report a missing bucket or to create one, so they report the cluster as unavailable. `ListBuckets` no longer falls back to a cached map without a bucket.
 
-**Safety.** It only adds refusals, and none once a bucket exists. The refusal of a genesis precedes the authentication, so anyone who knows the cluster ID can delay a new cluster's first bucket.
+**Safety.** It only adds refusals, and none once a bucket exists. The refusal of a genesis precedes the authentication, so any host that reaches the control leader can delay a new cluster's first bucket for as long as it calls.
+The cluster ID is no secret, since a refusal names it.
 
 **No fix for the rest.** Suppose that no original process has reached the leader. The emptied servers and the client then have the same files and get the same messages as in the first start of that inventory, with the other servers late.
 Any rule that lets the second create its first bucket lets the first deny one. Waiting for a majority of the inventory, or for all of it, only raises the number of emptied servers, and needs a new field in every node file.
 
 **Tests.** `TestEmptyClusterDeniesNoBucketWhileAnOriginalNodeRuns`. `TestKnownIssueEmptyClusterWithAStripeOfServersDeniesBucket` and `TestClientWaitsUntilAStripeFits` now silence the original processes first.
+
+**Review.** A model that had not written the change saw the first test fail without it, and agrees that the rest has no fix. The other two tests keep their assertions.
+After a deliberate reinstallation on real processes, one forgotten `watch` blocked the first bucket until 30 s after its end, and `status` said healthy. No server logged it, since it had connected before they had a genesis.
+They now log each such refusal with its address and key, and the error says so: `TestServerLogsAClientThatConnectedBeforeItsGenesis`.

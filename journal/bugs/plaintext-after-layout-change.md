@@ -33,3 +33,5 @@ still serve clients, and otherwise exits with 5 and names it. Other settings mus
 **Limit.** A writer of v0.5.0 or v0.4.0 does not declare its plaintext. With an old map it can still stage a stripe, which no shard commits.
 
 **Tests.** `TestNoPlaintextIsStagedAfterTheWaitForTheObjectLayout`, `TestOnlyTheObjectLayoutWaitsForASilentNode`.
+
+**Review.** A model that had not written the change saw both tests fail without the wait, and found no flaw. They pass without the immediate save of the map.

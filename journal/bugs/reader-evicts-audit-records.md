@@ -19,3 +19,7 @@ The newest records can have as little as three eighths of the space, instead of 
 **Limit.** A key can evict its own reads of the same bucket. A pair above its share may lose newer records before those that were copied. Deletes and overwrites, which every bucket has, are evicted by age.
 
 **Tests.** `TestEvictionKeepsTheShareOfEachOwner`, `TestEvictionAmongManyOwnersKeepsTheLimit`, `TestFailingEvictionRefusesReadsAndLosesNoRecord`.
+
+**Review.** A model that had not written the change found that each pair kept one record above its share. With more pairs than records that fit, nothing was evicted: 1,500 pairs filled 1.5 MB of a log of 1 MiB.
+A pair now loses records until it is within its share; `TestEvictionKeepsTheLimitIfNoRecordFitsAShare` failed before. A copy can also have half of the space, and is later copied as a whole, so the manual understated the temporary space.
+From the code: on a full disk, an eviction that needs a copy frees nothing, and audited reads are refused until there is space. Before, the stream reused that of its oldest file.

@@ -37,3 +37,6 @@ follows the end of its leases, and intersects those quorums. A write that a surv
 **Limits.** The times are in a witness's memory, and the start of the survey in the command's. So a repeated command proceeds, as its error says, and then loses those writes like any other that only silent servers have.
 
 **Tests.** `TestRecoveryKeepsWritesOfAMajorityThatRegainsTheWitnesses`, `TestRecoveryRefusesWhileOneOfAllSilentVotersHasTheLease`.
+
+**Review.** A model that had not written the change saw both tests fail without it, and found no false refusal in the code: a transfer between witnesses does not count as activity.
+No test fails if the witnesses record only counts and no polls for the lease.

@@ -26,3 +26,5 @@ both histories give the same rows: the manifest and g are current, and f is abse
 
 Separating them needs a permanent record. One in the manifest's shard would add a second log entry to every delete below a possible run, also through S3. One in the file's shard is a tombstone with a time for every deleted key,
 and [comparing such times](run-check-keeps-manifest-above-other-run.md) was built and failed for a lagging survivor. The rename loses no content, and `recover` prints it.
+
+A reviewer (a model) agrees for a delete whose records have expired. The argument does not exclude a fix for a later delete.

@@ -27,3 +27,13 @@ No rule can serve in the second case and refuse in the first.
 
 It could refuse in both, as after a restart, once a quorum's answer to its count lacks its start number. That is not built. Where one witness is a quorum, as with 1+1 on two machines, it would turn a tolerated loss of a disk into an outage
 until an operator sets `accept_emptied_witnesses`. It would also have to precede the renewal of the lease, or the original answers reads first.
+
+A reviewer (a model) built a variant. A sole voter whose polls had failed for the length of the lease became unverified before its next renewal, and accepted no emptied witnesses.
+The known issue's test then lost its symptom in three of three runs, and the tests of sole voters, leases and emptied witnesses passed. But two simulated cases stopped serving, which serve today:
+
+| Case | Cause |
+|---|---|
+| With 1+1, both storage servers are off for 10 s, and one returns | A verification needs a majority of the witnesses, and the lease only half. |
+| The witnesses are off for 10 s and return empty, and no copy has run | It is the case that cannot be distinguished, and needs `accept_emptied_witnesses`. |
+
+The first is a tolerated fault, so the variant was not kept. It could be avoided by a check that needs only a basic quorum of complete witnesses, and no new start number. That is not built.

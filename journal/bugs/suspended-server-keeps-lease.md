@@ -17,6 +17,7 @@ No local rule can end that. A server that resumes has exactly the state of one t
 Asking the witnesses only while a voter is down does not help: the resumed servers last heard from that voter a moment ago by their clocks, and a restore from a backup replaces all voters, which the test does.
 So every round of reads would have to wait for a quorum of the witnesses. That adds a round trip to each get, sends the rounds of all 256 shards' leaders to the same eight storage servers, and ends reads at once
 when their quorum fails. It is not built.
+A reviewer (a model) agrees that no local rule exists. The poll for each round would be a fix, so its cost is the obstacle.
 
 **Test.** `TestGenerationLeaseEndsDuringSuspension`.
 

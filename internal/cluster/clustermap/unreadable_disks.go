@@ -13,11 +13,13 @@ func (v *View) FindUnreadableDisks() map[protocol.DiskID]bool {
 	return disks
 }
 
-// IsDiskGone reports whether the fragments of a disk of the map are given up, unlike those of one that is only down.
-func (v *View) IsDiskGone(diskID protocol.DiskID) bool {
+// IsDiskGone reports whether a disk of the map is replaced or removed. includesLost adds one that has been silent for
+// repair_delay, which may return with its fragments.
+func (v *View) IsDiskGone(diskID protocol.DiskID, includesLost bool) bool {
 	disk := v.Disk(diskID)
 	state := v.GetDiskState(disk)
-	return disk.IsReplaced || (state == protocol.State_STATE_LOST) || (state == protocol.State_STATE_REMOVED)
+	return disk.IsReplaced || (state == protocol.State_STATE_REMOVED) ||
+		(includesLost && (state == protocol.State_STATE_LOST))
 }
 
 // MayHaveLostDiskSince reports whether a disk is unreadable that may have been readable at some time since earlier.

@@ -148,13 +148,13 @@ func (e *eviction) evictFiles(sizesByFile map[storedFile]ownerSizes) (err error)
 	return err
 }
 
-// copyProtectedLines makes the lines of file durable in copyFile, except those whose owners keep shareBytes without
-// them. It subtracts the latter from totals.
+// copyProtectedLines makes the lines of file durable in copyFile, except those whose owners exceed shareBytes.
+// It subtracts the latter from totals.
 func (e *eviction) copyProtectedLines(file storedFile, totals ownerSizes, shareBytes int64) error {
 	writer := bufio.NewWriterSize(e, maxWriteBytes)
 	err := e.visitLines(file, func(owner, line []byte) {
 		total := totals[string(owner)]
-		if (total != nil) && (*total-int64(len(line)) >= shareBytes) {
+		if (total != nil) && (*total > shareBytes) {
 			*total -= int64(len(line))
 			return
 		}

@@ -75,6 +75,15 @@ func TestEvictionAmongManyOwnersKeepsTheLimit(t *testing.T) {
 	})
 }
 
+func TestEvictionKeepsTheLimitIfNoRecordFitsAShare(t *testing.T) {
+	runWithLog(t, func(f *fixture) {
+		for index := range 1500 {
+			require.NoError(f, f.recordOwnerReads(fmt.Sprint(index), 1, 1))
+		}
+		f.requireReadsWithinLimit()
+	})
+}
+
 func TestFailingEvictionRefusesReadsAndLosesNoRecord(t *testing.T) {
 	runWithLog(t, func(f *fixture) {
 		require.NoError(f, f.recordOwnerReads("analyst", 1, 1))

@@ -66,25 +66,33 @@ func (c *readabilityCheck) isPackLost(packID []byte) bool {
 	return readableCount < stripe.DataFragmentCount
 }
 
-// FindUnreadableParts returns the numbers of the parts of command's commit that have a stripe with too few fragments
-// outside unreadableDisks. It returns none for an upload that is closed, whose commit the log decides.
+// UnreadableParts is the result of FindUnreadableParts.
+type UnreadableParts struct {
+	Numbers []uint32
+	// IsMultipart is false for the upload of a put.
+	IsMultipart bool
+}
+
+// FindUnreadableParts returns the parts of command's commit that have a stripe with too few fragments outside
+// unreadableDisks. It returns none for an upload that is closed, whose commit the log decides.
 func (s *Shard) FindUnreadableParts(
 	db *pebble.DB, command *protocol.Command, unreadableDisks map[protocol.DiskID]bool,
-) ([]uint32, error) {
-	return runSnapshotQuery(s, db, func(r *reader) (numbers []uint32, _ error) {
+) (UnreadableParts, error) {
+	return runSnapshotQuery(s, db, func(r *reader) (parts UnreadableParts, _ error) {
 		commit := command.GetCommit()
 		upload := r.getUpload(command.BucketId, command.Key, commit.UploadId)
 		if upload == nil {
-			return nil, nil
+			return parts, nil
 		}
+		parts.IsMultipart = upload.Upload.IsMultipart
 		check := r.newReadabilityCheck(unreadableDisks)
 		for _, named := range commit.Parts {
 			spans := r.makeContentKey(upload.ContentId, sectionStripes).addBytes(named.PartId)
 			if r.isFinishedPart(upload, named) && check.hasLostSpan(spans) {
-				numbers = append(numbers, named.Number)
+				parts.Numbers = append(parts.Numbers, named.Number)
 			}
 		}
-		return numbers, nil
+		return parts, nil
 	})
 }
 

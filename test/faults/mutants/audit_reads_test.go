@@ -26,7 +26,7 @@ func TestEachRuleOfAuditedReadsHasAFailingTest(t *testing.T) {
 			"./test/access", "TestStoppedServerLosesNoAnsweredRead",
 		},
 		"shares-of-owners": {
-			substitution{"internal/metadata/auditlog/fair_eviction.go", ">= shareBytes", ">= 0*shareBytes"},
+			substitution{"internal/metadata/auditlog/fair_eviction.go", "*total > shareBytes", "*total > 0*shareBytes"},
 			"./internal/metadata/auditlog", "TestEvictionKeepsTheShareOfEachOwner",
 		},
 		"files-of-retries": {
