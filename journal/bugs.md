@@ -137,3 +137,8 @@ installed. Without the race detector the same state can index past a slice.
 Blocking in `Fatalf` would have made `Close` hang. `filesystem.GuardManifest` instead hides the failure from Pebble, reports it to
 the owner, and discards later manifest changes and removals. Both the fragment index and the metadata store use it. Test:
 `TestFailedManifestChangeIsReportedAndKeepsEarlierFlushes`. The panic was [reproduced later](bugs/manifest-write-panic.md).
+
+## A test of forwarded lookups raced an election
+
+`TestMinorityAnswersNoForwardedLookup` needs a commit at the new leader before the old one steps down, about 0.7 s after the partition. With three of five voters left, the first vote
+splits in about 1 of 100 partitions, and the commit then takes 0.9 s. The test now checks the lookup after each partition, and repeats the partition until the old leader has outlasted the commit.

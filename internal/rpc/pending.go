@@ -27,7 +27,10 @@ type Pending struct {
 	connection    *clientConnection
 	id            uint64
 	connectDelay  time.Duration
-	// onProgress and onProvisional may be nil.
+	// hasLinkProgress means that slowCalls has counted the call. It is guarded by clientConnection.mutex.
+	hasLinkProgress bool
+	// slowCalls, onProgress and onProvisional may be nil.
+	slowCalls     *SlowCallBudget
 	onProgress    func()
 	onProvisional func(message []byte)
 	// startTime is set only with callLog.

@@ -14,6 +14,21 @@ const progressFlag = 1 << (timeoutShift - 1)
 // it. Faster frames do not explain a late answer.
 const slowFrameDuration = 300 * time.Millisecond
 
+// maxSlowCallCount covers each fragment of the widest stripe twice.
+const maxSlowCallCount = 64
+
+// SlowCallBudget limits link progress to maxSlowCallCount calls of one operation. Each retry of a refused request is a
+// slow transfer too, so the operation would otherwise never time out. The zero value is a full budget.
+type SlowCallBudget struct{ callCount atomic.Int64 }
+
+// Refill follows the completion of a part of the operation.
+func (b *SlowCallBudget) Refill() { b.callCount.Store(0) }
+
+// acquireCall reports whether one more call may have link progress. A nil budget has no limit.
+func (b *SlowCallBudget) acquireCall() bool {
+	return (b == nil) || (b.callCount.Add(1) <= maxSlowCallCount)
+}
+
 // replyMeter notices a frame that arrives slowly.
 type replyMeter struct {
 	// frameCount counts the complete frames.
@@ -38,7 +53,11 @@ func (c *clientConnection) reportLinkProgress(firstCallID uint64) {
 	var callbacks []func()
 	c.mutex.Lock()
 	for id, pending := range c.calls {
-		if (pending.onProgress != nil) && ((id & sequenceMask) >= (firstCallID & sequenceMask)) {
+		if (pending.onProgress == nil) || ((id & sequenceMask) < (firstCallID & sequenceMask)) {
+			continue
+		}
+		pending.hasLinkProgress = pending.hasLinkProgress || pending.slowCalls.acquireCall()
+		if pending.hasLinkProgress {
 			callbacks = append(callbacks, pending.onProgress)
 		}
 	}

@@ -11,3 +11,7 @@ Found by a reviewer (a model), in a simulation. At a loss of 50%, the server los
 **Tests.** `TestLossyServerHandsOverBesideBusyPeers` needed one prompt handover in 30 trials, which would not notice a lost detection in the other 29. It now needs a degradation and a handover in each of 18 trials, and a median below 4 s at both rates. Also `TestPersistentDelayNeedsTwoStalls`.
 
 One of three equally lossy servers becomes degraded in about 1 of 300 runs of `TestOnlyPersistentOutlierIsDegraded`: in 3 of 800 before this change, and 1 of 390 after it.
+
+**Review.** A reviewer (a model) found no fault in the fix, and traced that failure. For a second after the loss begins, the link between two servers has at most one late slot by chance, so they report no delay.
+The third then sees exactly what a single lossy server sees, and a detector that waited for certainty would miss the prompt handover. The effect is a handover for 15 s.
+So one random trial was a wrong test. `TestEqualPacketLossRarelyDegradesServer` replaces it, and allows 4 degradations in 40 trials. It notices a rate of 20% in 92% of its runs, where the single trial did in 20%.

@@ -12,3 +12,5 @@ A group without a slot reports a failed snapshot to Raft, which asks again after
 **Cost.** With n hung receivers, a sender holds up to 8 + 4 + 2 + ... transfers of two 1 MiB chunks each. A waiting group builds one small message for each heartbeat. Clients pay nothing.
 
 **Test.** `TestHungReceiverDelaysNoOtherSnapshot`.
+
+A reviewer (a model) has read the fix and Raft's handling of a failed snapshot, and found no fault.

@@ -7,3 +7,5 @@ Found by a reviewer (a model), before the change was released. Up to seven serve
 **Fix.** While a slow server waits, one such mark ends after its ordinary recovery period: 30 s, doubled with each recurrence. The doubling bounds how often two weak servers exchange it.
 
 **Test.** The case "a second slow server" of `TestOnlyPersistentOutlierIsMarkedSlow`.
+
+A reviewer (a model) has read the fix, and found no fault.

@@ -13,3 +13,7 @@ Over TLS, the timeout of a write now bounds a pause, as on plain TCP, and not a 
 **Cost.** One atomic increment for each frame, and one allocation for each fragment request of a job. No packet is added.
 
 **Test.** `TestJobWaitsWhileSlowLinkTransfersBytes`. All four cases of the tester's script pass.
+
+**Review.** A reviewer (a model) found in simulations that this fix removed the timeout of a refused request. On a slow link each retry is a slow transfer, so a stripe for full or overloaded disks,
+or a large commit to a shard without a leader, was resent without end. Now only 64 calls of one operation get such progress (`rpc.SlowCallBudget`), and a listing's answer refills that.
+It costs one allocation for each commit or lookup of a job. Tests: `TestJobTimesOutOnSlowLinkIfServersKeepRefusing` and `TestRetriesOnSlowLinkDoNotCountAsProgressForEver`.

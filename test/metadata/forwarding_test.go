@@ -206,37 +206,54 @@ func TestForwarderRelaysProvisionalReply(t *testing.T) {
 	})
 }
 
-// The old leader keeps one forwarder on its side: a follower with five replicas, a server without a replica with three.
+// lookUpInMinority overwrites a key behind a partition, and requires that the old leader's side answers no lookup.
+// That side has one forwarder: a follower with five replicas, a server without a replica with three.
+func (f *fixture) lookUpInMinority(writer *client.Client, replicaCount uint32) (wasStillLeader bool) {
+	shardID := f.computeShardID("key")
+	leader := f.GetLeader(shardID)
+	hasReplica := map[protocol.NodeID]bool{}
+	for _, replica := range f.refreshView().Group(shardID).Replicas {
+		hasReplica[replica.NodeID()] = true
+	}
+	var forwarder *simcluster.Node
+	majority := []string{"writer"}
+	for _, node := range f.listOtherMetadataNodes(leader) {
+		if forwarder == nil && (replicaCount == 5 || !hasReplica[f.getNodeID(node)]) {
+			forwarder = node
+		} else {
+			majority = append(majority, node.Config.Name)
+		}
+	}
+	staged, err := writer.Stage(f.t.Context(), bucketName, "key", bytes.NewReader(nil), client.PutOptions{})
+	require.NoError(f.t, err)
+	f.Network.Partition([]string{leader.Config.Name, forwarder.Config.Name}, majority)
+	defer f.Network.Heal()
+	_, err = staged.Commit(f.t.Context(), client.CommitOptions{})
+	require.NoError(f.t, err)
+	wasStillLeader = f.readMetric(leader, "cpstore_metadata_led_shards") > 0
+	_, err = f.lookUpAt(f.router, forwarder, f.newForwardedLookup(leader))
+	testutil.RequireCode(f.t, protocol.Code_NOT_LEADER, err)
+	return wasStillLeader
+}
+
+// The commit must complete before the old leader steps down. A split vote prevents that in about 1 of 100 partitions,
+// so the test continues until one has that order. Each partition checks the lookup.
 func TestMinorityAnswersNoForwardedLookup(t *testing.T) {
+	const maxPartitionCount = 8
 	for _, replicaCount := range []uint32{3, 5} {
 		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
 			runWithFiveServers(t, replicaCount, func(t *testing.T, f *fixture) {
 				f.putObject("key", 10)
-				shardID := f.computeShardID("key")
-				leader := f.GetLeader(shardID)
-				hasReplica := map[protocol.NodeID]bool{}
-				for _, replica := range f.refreshView().Group(shardID).Replicas {
-					hasReplica[replica.NodeID()] = true
-				}
-				var forwarder *simcluster.Node
-				majority := []string{"writer"}
-				for _, node := range f.listOtherMetadataNodes(leader) {
-					if forwarder == nil && (replicaCount == 5 || !hasReplica[f.getNodeID(node)]) {
-						forwarder = node
-					} else {
-						majority = append(majority, node.Config.Name)
-					}
-				}
 				writer := f.NewClient("writer")
-				staged, err := writer.Stage(t.Context(), bucketName, "key", bytes.NewReader(nil), client.PutOptions{})
-				require.NoError(t, err)
-				// The commit completes after the election, and before the old leader steps down.
-				f.Network.Partition([]string{leader.Config.Name, forwarder.Config.Name}, majority)
-				_, err = staged.Commit(t.Context(), client.CommitOptions{})
-				require.NoError(t, err)
-				require.Positive(t, f.readMetric(leader, "cpstore_metadata_led_shards"), "the leader stepped down")
-				_, err = f.lookUpAt(f.router, forwarder, f.newForwardedLookup(leader))
-				testutil.RequireCode(t, protocol.Code_NOT_LEADER, err)
+				for range maxPartitionCount {
+					wasStillLeader := f.lookUpInMinority(writer, replicaCount)
+					if wasStillLeader {
+						return
+					}
+					time.Sleep(5 * time.Second)
+					f.waitForPreferredLeaders()
+				}
+				require.Fail(t, "the leader stepped down before each commit")
 			})
 		})
 	}

@@ -122,11 +122,6 @@ func TestOnlyPersistentOutlierIsDegraded(t *testing.T) {
 		"one slow link": func(f *fixture, names []string) {
 			f.Network.SetDelay(names[0], names[1], 100*time.Millisecond)
 		},
-		"all lose packets": func(f *fixture, names []string) {
-			for _, name := range names {
-				f.Network.SetPacketLoss(name, 0.2)
-			}
-		},
 		"all are delayed": func(f *fixture, _ []string) { f.Network.SetDefaultDelay(40 * time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,6 +137,36 @@ func TestOnlyPersistentOutlierIsDegraded(t *testing.T) {
 			})
 		})
 	}
+}
+
+// In about 1 of 300 trials, random losses spare the link between two servers for a second, as if only the third lost
+// packets. So this test bounds the rate of degradations. It fails by chance less than once in 50,000 runs.
+func TestEqualPacketLossRarelyDegradesServer(t *testing.T) {
+	const trialCount, maxDegradationCount = 40, 4
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.waitForPreferredLeaders()
+		setPacketLoss := func(lossProbability float64) {
+			for _, server := range f.listMetadataNodes() {
+				f.Network.SetPacketLoss(server.Config.Name, lossProbability)
+			}
+		}
+		degradationCount := 0
+		for range trialCount {
+			setPacketLoss(0.2)
+			time.Sleep(10 * time.Second)
+			degradationCount += len(f.listDegradedNodes())
+			require.LessOrEqual(t, degradationCount, maxDegradationCount)
+			setPacketLoss(0)
+			time.Sleep(3 * time.Second)
+			f.WaitUntil(time.Minute, func() error {
+				names := f.listDegradedNodes()
+				if len(names) > 0 {
+					return fmt.Errorf("%v is still degraded", names)
+				}
+				return nil
+			})
+		}
+	})
 }
 
 func (f *fixture) countElections() (electionCount int) {

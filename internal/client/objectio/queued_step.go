@@ -70,6 +70,7 @@ type queuedStep struct {
 	timeout *progressTimeout
 	// hasReportsByAddress holds an *atomic.Bool for each server's latest request, which is set at a progress report.
 	hasReportsByAddress sync.Map
+	slowCalls           rpc.SlowCallBudget
 }
 
 // runQueuedStep runs query at the leaders of shardIDs, until each shard is answered or the bucket is deleted.
@@ -82,6 +83,12 @@ func (c *Client) runQueuedStep(
 		s.timeout = timeout
 		return c.router.CallQueuedShards(ctx, shardIDs, s.callServer, s.isQueued)
 	})
+}
+
+// recordAnswer notes that a part of the step is complete.
+func (s *queuedStep) recordAnswer() {
+	s.timeout.recordAnswer()
+	s.slowCalls.Refill()
 }
 
 func (s *queuedStep) isQueued(address string) bool {
@@ -101,7 +108,7 @@ func (s *queuedStep) callServer(
 	}
 	redirects, err := s.query(send, shardIDs)
 	if (err == nil) && (len(redirects) < len(shardIDs)) {
-		s.timeout.recordAnswer()
+		s.recordAnswer()
 	}
 	return redirects, err
 }
@@ -110,6 +117,7 @@ func (s *queuedStep) sendRequest(ctx context.Context, address string, request rp
 	hasReports := new(atomic.Bool)
 	s.hasReportsByAddress.Store(address, hasReports)
 	request.IsCancellable = true
+	request.SlowCalls = &s.slowCalls
 	request.OnProgress = func() {
 		hasReports.Store(true)
 		s.timeout.restartTimer()
@@ -122,7 +130,7 @@ func (s *queuedStep) sendRequest(ctx context.Context, address string, request rp
 	case err == nil:
 		// A query may fetch many pages.
 		if len(listing.GetEntries()) > 0 {
-			s.timeout.recordAnswer()
+			s.recordAnswer()
 		}
 	case errors.Is(err, context.Canceled) && s.timeout.hasExpired():
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "%s reported no progress for %s", address, s.client.timeout)

@@ -34,6 +34,9 @@ const (
 func (r *Router) CallGroup(ctx context.Context, groupID protocol.GroupID, request rpc.Request) error {
 	r.SetBucketNameHash(request.Message)
 	request.Deadline, _ = ctx.Deadline()
+	if request.OnProgress != nil {
+		request.SlowCalls = new(rpc.SlowCallBudget)
+	}
 	deadlines := newTryDeadlines(ctx, request)
 	err := r.callLeader(ctx, groupID, request, deadlines)
 	if (deadlines != nil) && (err != nil) && MayHaveTakenEffect(err) {

@@ -210,3 +210,26 @@ func TestCallShardsStopsAtFinalError(t *testing.T) {
 		testutil.RequireCode(t, protocol.Code_BUCKET_NOT_FOUND, err)
 	})
 }
+
+func TestRetriesOnSlowLinkDoNotCountAsProgressForEver(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		const timeout, maxDuration = 3 * time.Second, 5 * time.Minute
+		router := cluster.newConnectedRouter()
+		cluster.leaderID.Store(0)
+		for nodeID := protocol.NodeID(1); nodeID <= nodeCount; nodeID++ {
+			cluster.network.SetBandwidth("client", getHostName(nodeID), 512<<10)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), maxDuration)
+		defer cancel()
+		timer := time.AfterFunc(timeout, cancel)
+		defer timer.Stop()
+		startTime := time.Now()
+		err := router.CallGroup(ctx, 0, rpc.Request{
+			Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{Command: &protocol.Command{BucketId: 1}},
+			Payload: [][]byte{make([]byte, 1<<20)}, OnProgress: func() { timer.Reset(timeout) },
+		})
+		require.ErrorContains(t, err, "not leader")
+		require.Greater(t, time.Since(startTime), 2*timeout)
+		require.Less(t, time.Since(startTime), maxDuration)
+	})
+}

@@ -88,6 +88,7 @@ type batch struct {
 	progressTime time.Time
 	// transferTime is that of the latest recordLinkProgress, or nil.
 	transferTime atomic.Pointer[time.Time]
+	slowCalls    rpc.SlowCallBudget
 	// lastQueuedAnswer is that of the Transfer.
 	lastQueuedAnswer *atomic.Pointer[queuedAnswer]
 	// deadline, unless zero, lets servers drop the requests that are still queued then.
@@ -155,7 +156,7 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 	request.CallLog = b.callLog
 	request.TransferBytes = b.requestBytes
 	if b.isPartOfJob {
-		request.OnProgress = b.recordLinkProgress
+		request.OnProgress, request.SlowCalls = b.recordLinkProgress, &b.slowCalls
 	}
 	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) {
 		b.complete(started, payload, err)

@@ -105,3 +105,22 @@ func TestJobWaitsWhileSlowLinkTransfersBytes(t *testing.T) {
 		require.Greater(f.t, time.Since(startTime), 2*f.transfer.Timeout)
 	})
 }
+
+func TestJobTimesOutOnSlowLinkIfServersKeepRefusing(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.Code_DISK_FULL, protocol.Code_OVERLOADED} {
+		runWithServers(t, func(f *fixture) {
+			const stripeBytes, bytesPerSecond = 4 << 20, 512 << 10
+			f.transfer.Timeout = 2 * time.Second
+			ctx, cancel := context.WithCancel(admission.WithoutQueueBound(f.t.Context()))
+			defer cancel()
+			time.AfterFunc(2*time.Minute, cancel)
+			for index := range f.failures {
+				f.network.SetBandwidth("client", getHostName(protocol.NodeID(index+1)), bytesPerSecond)
+				f.update(func() { f.failures[index] = protocol.Errorf(code, "injected") })
+			}
+			_, err := f.transfer.Stage(ctx, protocol.NewAttemptID(1, 1, time.Now()), make([]byte, stripeBytes))
+			require.ErrorContains(f.t, err, "injected")
+			require.NoError(f.t, ctx.Err(), "the retries have counted as progress")
+		})
+	}
+}
