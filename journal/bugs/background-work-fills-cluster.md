@@ -12,7 +12,9 @@ Found by testers (models). With disks 70% full, the rebuild of one of three zone
 | No reserve for a stripe without a spare fragment | Rejected. After the loss of a zone, no stripe has one. |
 | Twice what remains to be rebuilt, up to 5% | Chosen. |
 
-A shard knows only its own remainder, and multiplies it by the shard count. A shard that lags the others therefore overestimates it. A first test expected a repair of 4% of the data to end with 3% free, and failed in 2 of 6 runs for that reason. So a repair is only certain to end if it leaves 5.6% free, or 2.25 times its size.
+A shard knows only its own remainder, and multiplies it by the shard count. A shard that lags the others therefore overestimates it. A first test expected a repair of 4% of the data to end with 3% free, and failed in 2 of 6 runs for that reason. So a repair is only certain to end if it leaves 5.6% free, or 2.25 times its size on the servers that a stripe may use.
+
+The remainder was first a share of the whole cluster. When a zone's servers were marked lost one after another, the end of the first repair then filled the one disk that its last stripes needed, and puts failed in 2 of 50 runs. Now at least half of the reserve stayed in 120 of 120. The test's puts took about that half, so it now makes five instead of eight.
 
 `settings --recode` had also omitted retained versions from its estimate, and `bucket update` had none. Both now use one estimate from the buckets' sizes, which they fetch from the shards, and so fail while one has no leader. It omits open uploads, which only the reserve covers.
 

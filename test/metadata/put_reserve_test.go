@@ -62,7 +62,8 @@ func TestRebuildOfZoneLeavesSpaceForPuts(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Positive(t, f.countDegradedStripes())
 		require.Less(t, f.countDegradedStripes(), uint64(100), "the rebuild uses the space above the reserve")
-		f.putFullStripes("new-", 8)
+		// These take about 1.4% of each disk, and half of the reserve must be left.
+		f.putFullStripes("new-", 5)
 		f.requireContents()
 	})
 }

@@ -26,7 +26,15 @@ func (l *leader) computeRebuildReserve(stripe *protocol.Stripe) float32 {
 	topology := l.topology.Load()
 	fragmentCount := l.evacuationFragmentCount.Load() * uint64(topology.view.Settings().ShardCount)
 	remainingBytes := float64(fragmentCount) * float64(stripe.FragmentSize())
-	return min(topology.computeCapacityRatio(rebuildSlackFactor*remainingBytes), maxRebuildReserve)
+	// The remaining stripes may all need the servers that this one needs, and puts may need each of those too.
+	targetCount := topology.healthyServerCount
+	for _, diskID := range stripe.DiskIds {
+		if topology.health[diskID] == (diskHealth{}) {
+			targetCount--
+		}
+	}
+	concentration := float64(topology.healthyServerCount) / float64(max(targetCount, 1))
+	return min(topology.computeCapacityRatio(rebuildSlackFactor*concentration*remainingBytes), maxRebuildReserve)
 }
 
 // computeReserve returns the reserve for the stripe of r.header. One that frees space needs more until the old stripe

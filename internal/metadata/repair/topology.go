@@ -54,8 +54,9 @@ type topology struct {
 	minPlacementEpoch   uint64
 	metadataServerCount int
 	rebuildWeight       int64
-	// capacityBytes sums the healthy disks.
-	capacityBytes uint64
+	// capacityBytes sums the healthy disks, and healthyServerCount counts their servers.
+	capacityBytes      uint64
+	healthyServerCount int
 }
 
 func newTopology(view *clustermap.View) *topology {
@@ -70,6 +71,7 @@ func newTopology(view *clustermap.View) *topology {
 		slices.SortFunc(disks, func(a, b *protocol.Disk) int { return cmp.Compare(b.Epoch, a.Epoch) })
 		return disks
 	})
+	healthyNodeIDs := map[protocol.NodeID]bool{}
 	for _, disk := range view.Disks() {
 		if view.Node(disk.NodeId).GetIsRelabeling() {
 			t.relabeledDisks[disk.Id] = true
@@ -80,6 +82,7 @@ func newTopology(view *clustermap.View) *topology {
 			t.health[disk.Id] = health
 		} else {
 			t.capacityBytes += disk.CapacityBytes
+			healthyNodeIDs[disk.NodeId] = true
 		}
 		t.hasReturnedDisk = t.hasReturnedDisk || disk.IsReturned
 		if disk.IsReplaced && state == protocol.State_STATE_LOST {
@@ -90,6 +93,7 @@ func newTopology(view *clustermap.View) *topology {
 		}
 		t.hasUnhealthyDisk = t.hasUnhealthyDisk || (health != diskHealth{} && state != protocol.State_STATE_REMOVED)
 	}
+	t.healthyServerCount = len(healthyNodeIDs)
 	serverCounts := map[protocol.Role]int{}
 	for _, node := range view.Nodes() {
 		if node.State == protocol.State_STATE_ACTIVE {
