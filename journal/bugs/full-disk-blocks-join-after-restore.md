@@ -9,3 +9,5 @@
   `recover` does not need it as a source. A waiting server neither votes nor serves.
 - **Cost.** None while a flush fits. Otherwise the server also waits if the fence would just have fitted, with all of its groups.
 - **Tests.** `TestServerWithFullDiskJoinsOnceTheRestoreIsConfirmed` was the expected failure. `TestServerWithFullDiskSavesItsLaterCommitsOnceTheyFit` shows that the wait deletes nothing.
+
+A reviewer (a model) has read this, and found no fault. If only some of the new generations answer, the server still waits in the fence until it has space.

@@ -6,3 +6,5 @@
 - **Fix.** Repair proposes it too. It is the same tick as before a client's command, so shard time still cannot outrun real time.
 - **Cost.** At most one log entry for each command of repair in an idle shard.
 - **Test.** `TestIdleShardsLoseNoTimeToRepairCommands`.
+
+A reviewer (a model) has read this, and found no fault.

@@ -12,16 +12,24 @@ sync counts that reveal a rollback, or a ballot's promise, or quarantine a major
 | File | Replacement | Why it is safe |
 |---|---|---|
 | `cluster-map` | A linearizable read from a leader with the generation lease. With a `ballot` file, also the maps of the witnesses | The first has every committed change. The second has every decided map, since a majority has no open ballot. An intact `witness` proves the cluster ID, and the map must list [a witnessed store](unreadable-map-adopts-other-genesis.md) |
-| `ballot` | The highest ballot of a majority of the witnesses, none of which has an open one, and their maps | That majority excludes the node, which does not listen yet. It meets the quorum of every completed phase, so this is the transfer to a new member |
-| `witness` | The file, if a later read succeeds, or the counts of a heartbeat | Until then the node answers no rollback check. The intact map proves the cluster ID |
-| `term-starts` | A transfer | The node reports them as incomplete, like an emptied member. An outage of the device does not count |
+| `witness` | The file, if a later read succeeds, or a heartbeat's count of every metadata server | Until then the node answers no rollback check of a store that it has not heard of. The intact map proves the cluster ID |
+| `term-starts` | A transfer | It has read a majority without this node, as for the replacement of a member that is down. An outage of the device does not count |
 | Log, manifest, `store.json`, `membership.json` | A quarantine, which deletes nothing | Each group has answered a linearizable read while this store was closed, so its leader has every commit. The new store has another ID and inherits no vote. An unconfirmed recovery may need the store, and prevents this |
 
-**Limits.** A promise is still forgotten if its proposer reaches no other member until the node has restarted. The node then is the one emptied member that
-two quorums tolerate. A heartbeat's count of a store that is down can be lower than the one in the file; the recorded counts do not depend on it.
+**Limits.** A control leader relays the last count that it has heard itself. For a store that is down, that can be from an earlier leadership, and lower than
+the one in the file; the recorded counts do not depend on it. One of two witnesses gets no transfer, so its `term-starts` must be removed by hand.
 A server that some group needs still exits, and so does the only metadata server with an unreadable map, since nothing else has its changes.
+
+**Review.** A reviewer (a model) has read this, and found that the first version gave up three files without a replacement.
+
+- `term-starts` was discarded at its first use. With real processes, 10 s of read errors on all witnesses left a restarted metadata server unverified afterwards, and the cluster down.
+- `witness` was overwritten after any heartbeat, although a new control leader has no count of a server that is down. The node then reported 0 for it.
+- `ballot` was rebuilt from a majority without an open ballot. That forgets a promise whose request to the others is still in transit, so two proposers could get one ballot.
+  No other node knows such a promise, and a proposer may be paused for any time. This part was reverted: the node exits.
+
+With real processes, two or three metadata servers with simultaneous read errors quarantined nothing, and a single one rejoined for each of the four files.
 
 **Cost.** None without an EIO. Such a start takes up to three more polls of the witnesses or one read of each of the 256 shards, and the replicas of a quarantined store are copied again.
 
-**Tests.** Those of `test/metadata/unreadable_state_test.go`; `TestKnownIssueUnreadableStateStopsOnlyMetadataServer` shows what stays.
+**Tests.** Those of `test/metadata/unreadable_state_test.go`; `TestKnownIssueUnreadableStateStopsOnlyMetadataServer` and `TestKnownIssueUnreadableBallotStopsNode` show what stays.
 `TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration` is the only one that fails if the node accepts a leader without the generation lease.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,5 +26,16 @@ func TestKnownIssueUnreadableStateStopsOnlyMetadataServer(t *testing.T) {
 			err := startWithReadErrors(node, pathPart)
 			testutil.RequireKnownIssue(t, errors.Is(err, syscall.EIO), "a read error of "+pathPart+" stops the node")
 		}
+	})
+}
+
+func TestKnownIssueUnreadableBallotStopsNode(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		node := f.listWitnessNodes()[0]
+		f.prepareBallot(node)
+		require.NoError(t, node.Shutdown())
+		err := startWithReadErrors(node, "/agent/ballot")
+		testutil.RequireKnownIssue(t, errors.Is(err, syscall.EIO), "a read error of the ballot file stops the node")
 	})
 }

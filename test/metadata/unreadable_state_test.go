@@ -175,30 +175,75 @@ func TestNodeWithUnreadableWitnessFileReportsNoLowerCount(t *testing.T) {
 	}
 }
 
-func TestUnreadableBallotIsReplacedOnlyOnceItIsClosed(t *testing.T) {
+func TestNodeWithUnreadableWitnessFileReportsNoCountOfStoppedServer(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		time.Sleep(5 * time.Second)
+		servers := f.listMetadataNodes()
+		view := f.refreshView()
+		node := f.GetNode("storage-1")
+		queryWitness := func(server *simcluster.Node) error {
+			request := &protocol.GetWitnessRequest{StoreId: view.NodeByName(server.Config.Name).StoreId}
+			return f.callAsNode(node, protocol.Method_GET_WITNESS, request, new(protocol.GetWitnessResponse))
+		}
+		// The next control leader has heard no count of servers[0].
+		powerOffNodes(servers)
+		f.startNodes(servers[1:]...)
+		require.NoError(t, node.Shutdown())
+		damageFiles(t, node, "/agent/", "witness")
+		f.startNodes(node)
+		time.Sleep(20 * time.Second)
+		require.NoError(t, queryWitness(servers[1]))
+		require.ErrorContains(t, queryWitness(servers[0]), "cannot read the sync counts")
+
+		f.startNodes(servers[0])
+		time.Sleep(20 * time.Second)
+		require.NoError(t, queryWitness(servers[0]))
+		_, err := filesystem.ReadFile(node.GetFileSystem(), simcluster.DataDirectory+"/agent/witness")
+		require.NoError(t, err)
+	})
+}
+
+// prepareBallot makes members promise a ballot, and returns the request.
+func (f *fixture) prepareBallot(members ...*simcluster.Node) *protocol.BallotRequest {
+	view := f.refreshView()
+	request := &protocol.BallotRequest{GenesisId: view.GenesisID(), MapEpoch: view.Epoch(), Ballot: 7}
+	for _, member := range members {
+		err := f.callAsNode(member, protocol.Method_PREPARE_BALLOT, request, new(protocol.BallotResponse))
+		require.NoError(f.t, err)
+	}
+	return request
+}
+
+// The proposer's request to the other members may still be in transit.
+func TestReadErrorMakesNoWitnessForgetItsPromise(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		time.Sleep(10 * time.Second)
-		view := f.refreshView()
-		members := f.listWitnessNodes()
-		request := &protocol.BallotRequest{GenesisId: view.GenesisID(), MapEpoch: view.Epoch(), Ballot: 7}
+		node := f.listWitnessNodes()[0]
+		request := f.prepareBallot(node)
+		require.NoError(t, node.Shutdown())
+		require.ErrorContains(t, startWithReadErrors(node, "/agent/ballot"), "remove the file")
+
+		f.startNodes(node)
+		request.MapEpoch = f.refreshView().Epoch()
 		var response protocol.BallotResponse
-		for _, member := range members {
-			require.NoError(t, f.callAsNode(member, protocol.Method_PREPARE_BALLOT, request, &response))
-		}
+		require.NoError(t, f.callAsNode(node, protocol.Method_PREPARE_BALLOT, request, &response))
+		require.GreaterOrEqual(t, response.ConflictingBallot, request.Ballot)
+	})
+}
+
+func TestUnreadableMapIsReplacedOnlyOnceBallotIsClosed(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		members := f.listWitnessNodes()
+		f.prepareBallot(members...)
 		node := members[0]
 		require.NoError(t, node.Shutdown())
-		require.NoError(t, node.GetFileSystem().DamageSector(simcluster.DataDirectory+"/agent/ballot", 0))
+		require.NoError(t, node.GetFileSystem().DamageSector(cachedMapPath, 0))
 		require.ErrorContains(t, node.Start(), "open ballot")
 
 		// The control group closes the ballot with a higher one.
 		time.Sleep(30 * time.Second)
-		f.startNodes(node)
-		request.MapEpoch = f.refreshView().Epoch()
-		require.NoError(t, f.callAsNode(node, protocol.Method_PREPARE_BALLOT, request, &response))
-		require.GreaterOrEqual(t, response.ConflictingBallot, request.Ballot)
-
-		require.NoError(t, node.Shutdown())
-		require.NoError(t, node.GetFileSystem().DamageSector(cachedMapPath, 0))
 		f.startNodes(node)
 		f.WaitUntilReady()
 	})
@@ -216,14 +261,40 @@ func TestUnreadableTermStartsAreTransferredAgain(t *testing.T) {
 		f.startNodes(node)
 		time.Sleep(time.Second)
 		var response protocol.SavedTermStarts
-		require.NoError(t, f.callAsNode(node, protocol.Method_MERGE_TERM_STARTS, request, &response))
-		require.True(t, response.IsIncomplete)
+		err := f.callAsNode(node, protocol.Method_MERGE_TERM_STARTS, request, &response)
+		require.ErrorContains(t, err, "it is kept")
 
 		f.startNodes(f.listMetadataNodes()...)
 		time.Sleep(30 * time.Second)
-		response.Reset()
 		require.NoError(t, f.callAsNode(node, protocol.Method_MERGE_TERM_STARTS, request, &response))
 		require.False(t, response.IsIncomplete)
+	})
+}
+
+func TestTransientReadErrorOnAllWitnessesDiscardsNoTermStarts(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		time.Sleep(10 * time.Second)
+		members := f.listWitnessNodes()
+		servers := f.listMetadataNodes()
+		powerOffNodes(slices.Concat(servers, members))
+		for _, member := range members {
+			member.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+				if (operation == filesystem.OperationRead) && strings.HasSuffix(path, "/term-starts") {
+					return syscall.EIO
+				}
+				return nil
+			})
+		}
+		// Without the third voter, the servers need witnesses that have their state.
+		f.startNodes(slices.Concat(members, servers[1:])...)
+		time.Sleep(10 * time.Second)
+		for _, member := range members {
+			member.GetFileSystem().SetFaultHook(nil)
+		}
+		time.Sleep(30 * time.Second)
+		f.requireContents()
+		require.False(t, f.refreshView().GetWitnessGroup().HasLostTermStarts)
 	})
 }
 

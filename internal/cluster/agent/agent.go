@@ -168,7 +168,7 @@ func (a *Agent) handleGetWitness(
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"the data_directory of node %q is read-only, so its sync counts may be stale", a.options.NodeName)
 	}
-	if (request.StoreId != 0) && a.lacksHeardCounts.Load() {
+	if (request.StoreId != 0) && a.lacksHeardCounts.Load() && !a.heardCounts.hasCount(request.StoreId) {
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"node %q cannot read the sync counts in its witness file", a.options.NodeName)
 	}
@@ -228,11 +228,15 @@ func (a *Agent) loadState() error {
 	if (err != nil) && !errors.Is(err, syscall.EROFS) {
 		return err
 	}
-	ballotErr := a.loadBallotState()
+	// No other node may know a promise of this one, so an unreadable ballot file has no replacement.
+	err = a.loadBallotState()
+	if err != nil {
+		return err
+	}
 	hasCounts, countsErr := a.loadHeardCounts()
 	_, a.savedWitnessRevision = a.heardCounts.listCounts()
 	clusterMap, mapErr := a.loadMap()
-	for _, err := range []error{ballotErr, countsErr, mapErr} {
+	for _, err := range []error{countsErr, mapErr} {
 		if (err != nil) && !isUnreadable(err) {
 			return err
 		}
@@ -243,16 +247,16 @@ func (a *Agent) loadState() error {
 		a.options.Router.Install(clusterMap)
 	}
 	// One of these two files must prove the cluster ID.
-	readErr := cmp.Or(ballotErr, mapErr, countsErr)
+	readErr := cmp.Or(mapErr, countsErr)
 	if (readErr != nil) && !hasCounts && (clusterMap == nil) {
 		return readErr
 	}
-	if (ballotErr != nil) || (mapErr != nil) {
-		err = a.replaceUnreadableFiles(ballotErr != nil)
+	if mapErr != nil {
+		err = a.replaceUnreadableMap()
 		if err != nil {
 			return describeFailedReplacement(readErr, err)
 		}
-		a.options.Logger.Warn("replaced an unreadable state file with the cluster's state")
+		a.options.Logger.Warn("replaced the unreadable cluster-map file with the cluster's map")
 	}
 	a.lacksHeardCounts.Store(isUnreadable(countsErr))
 	if hasCounts || a.lacksHeardCounts.Load() {

@@ -42,6 +42,13 @@ func (h *heardCounts) findLocked(storeID uint64) int {
 	return slices.IndexFunc(h.counts, func(count *protocol.SyncCount) bool { return count.StoreId == storeID })
 }
 
+// hasCount ignores the sources.
+func (h *heardCounts) hasCount(storeID uint64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.findLocked(storeID) >= 0
+}
+
 func (h *heardCounts) addSource(source func(storeID uint64) uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -125,6 +125,7 @@ func (a *Agent) mergeWitnessState(
 	countsErr := a.recordedCounts.MergeStores(ctx, request.Counts)
 	return errors.Join(
 		countsErr,
+		a.discardUnreadableTermStarts(request.GenesisId),
 		a.mergeTermStarts(ctx, request.GenesisId, request.TermStarts, isCompleted && (countsErr == nil)),
 		a.mergeDecidedBallot(request.GenesisId, request.DecidedBallot),
 	)

@@ -44,21 +44,33 @@ func (a *Agent) useTermStarts(ctx context.Context, genesisID uint64, use func(*s
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	err := a.ensureTermStartsLocked(genesisID, a.loadFile)
+	if err != nil {
+		return err
+	}
+	return use(a.termStarts)
+}
+
+// fileLoader is loadFile or loadReplaceableFile.
+type fileLoader func(name string, message rpc.Message) (isIntact bool, _ error)
+
+// ensureTermStartsLocked loads the term starts of a genesis, unless termStarts has them.
+func (a *Agent) ensureTermStartsLocked(genesisID uint64, loadFile fileLoader) error {
 	isLost := (a.termStarts != nil) && a.termStarts.isDurable && a.isFileAbsent(termStartsFileName)
 	if (a.termStarts == nil) || (a.termStarts.genesisID != genesisID) || isLost {
-		loaded, err := a.loadTermStarts(genesisID)
+		loaded, err := a.loadTermStarts(genesisID, loadFile)
 		if err != nil {
 			return err
 		}
 		a.termStarts = loaded
 	}
-	return use(a.termStarts)
+	return nil
 }
 
 // loadTermStarts returns an incomplete result for a file that is lost, corrupt or of another genesis.
-func (a *Agent) loadTermStarts(genesisID uint64) (*savedTermStarts, error) {
+func (a *Agent) loadTermStarts(genesisID uint64, loadFile fileLoader) (*savedTermStarts, error) {
 	saved := &savedTermStarts{genesisID: genesisID, shards: witness.TermStartSet{}}
-	index, err := a.importRevision3TermStarts(saved)
+	index, err := a.importRevision3TermStarts(saved, loadFile)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +79,7 @@ func (a *Agent) loadTermStarts(genesisID uint64) (*savedTermStarts, error) {
 		return saved, nil
 	}
 	file := new(protocol.TermStartFile)
-	isIntact, err := a.loadReplaceableFile(termStartsFileName, file)
+	isIntact, err := loadFile(termStartsFileName, file)
 	isValid := isIntact && (file.GenesisId == genesisID)
 	if isValid {
 		saved.shards.Merge(file.Shards...)

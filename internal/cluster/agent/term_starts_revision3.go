@@ -27,9 +27,11 @@ func (a *Agent) listShardTermStartFiles() ([]string, error) {
 
 // importRevision3TermStarts fills saved, which is empty. saved is complete unless one of these files is lost or
 // corrupt. The returned index has genesis ID 0 if the files alone may lack a start for another reason.
-func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) (*protocol.TermStartIndex, error) {
+func (a *Agent) importRevision3TermStarts(
+	saved *savedTermStarts, loadFile fileLoader,
+) (*protocol.TermStartIndex, error) {
 	index := new(protocol.TermStartIndex)
-	_, err := a.loadReplaceableFile(termStartIndexFileName, index)
+	_, err := loadFile(termStartIndexFileName, index)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +45,7 @@ func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) (*protocol.Ter
 	}
 	for _, name := range names {
 		shard := new(protocol.TermStarts)
-		isIntact, err := a.loadReplaceableFile(name, shard)
+		isIntact, err := loadFile(name, shard)
 		if err != nil {
 			return nil, err
 		}

@@ -20,36 +20,25 @@ const probeFileName = "probe"
 
 func isUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
 
-// replaceUnreadableFiles saves a map with every change in the saved one, and replaces the ballot if isBallotUnreadable.
-func (a *Agent) replaceUnreadableFiles(isBallotUnreadable bool) error {
-	hasMap := a.options.Router.View() != nil
+// replaceUnreadableMap saves a map with every change in the saved one.
+func (a *Agent) replaceUnreadableMap() error {
 	ctx, cancel := context.WithTimeout(context.Background(), mapFetchTimeout)
 	defer cancel()
 	view, err := a.options.Router.RefreshConfirmed(ctx)
 	if err != nil {
 		return err
 	}
-	// A router with a map ignores those of another genesis.
-	if !hasMap && !a.isOwnCluster(view) {
+	if !a.isOwnCluster(view) {
 		return errors.New("the control group's map lacks this node, or lists no store of the witness file")
 	}
-	var ballot uint64
 	// The control group may not have the map that a ballot has decided.
-	if isBallotUnreadable || (a.ballotState.Load() != nil) {
-		ballot, err = a.witnessClient.FetchClosedBallot(context.Background())
+	if a.ballotState.Load() != nil {
+		err = a.witnessClient.FetchDecidedMaps(context.Background())
 		if err != nil {
 			return err
 		}
 	}
-	err = a.saveMap()
-	if (err != nil) || !isBallotUnreadable {
-		return err
-	}
-	state := &protocol.BallotState{
-		GenesisId: view.GenesisID(), PromisedBallot: ballot, AcceptedBallot: ballot, DecidedBallot: ballot,
-	}
-	a.ballotState.Store(state)
-	return a.saveFile(ballotFileName, state)
+	return a.saveMap()
 }
 
 // isOwnCluster is false for a cluster that has formed again. It may have the same node names, but has none of the
@@ -69,18 +58,29 @@ func (a *Agent) loadHeardCounts() (bool, error) {
 	return hasCounts, err
 }
 
-// restoreHeardCounts clears lacksHeardCounts once the witness file is readable, or a heartbeat has brought counts.
+// restoreHeardCounts clears lacksHeardCounts once the witness file is readable, or the heartbeats have brought a count
+// of every metadata server. They may have none of a server that is down.
 func (a *Agent) restoreHeardCounts() error {
 	if !a.lacksHeardCounts.Load() {
 		return nil
 	}
 	_, err := a.loadHeardCounts()
-	_, revision := a.heardCounts.listCounts()
-	if (err != nil) && (revision == 0) {
+	isUnheard := func(server *protocol.Node) bool {
+		return (server.Role == protocol.Role_ROLE_METADATA) && !a.heardCounts.hasCount(server.StoreId)
+	}
+	if (err != nil) && slices.ContainsFunc(a.options.Router.View().ListServers(), isUnheard) {
 		return err
 	}
 	a.lacksHeardCounts.Store(false)
 	return nil
+}
+
+// discardUnreadableTermStarts makes the term starts incomplete if a file of them has a bad sector. Only a transfer
+// may call it: that has read a majority, which excludes this node while its files are unreadable.
+func (a *Agent) discardUnreadableTermStarts(genesisID uint64) error {
+	a.termStartsMutex.Lock()
+	defer a.termStartsMutex.Unlock()
+	return a.ensureTermStartsLocked(genesisID, a.loadReplaceableFile)
 }
 
 // loadReplaceableFile is loadFile, but takes a bad sector for corruption. The caller must record the loss.

@@ -7,9 +7,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// FetchClosedBallot returns the highest ballot of a majority, or 0, and installs a map that includes its result.
-// It fails if one of those members has an open ballot. The router must have a map.
-func (c *Client) FetchClosedBallot(ctx context.Context) (ballot uint64, _ error) {
+// FetchDecidedMaps installs a map that includes the result of every ballot. It fails if a member of the majority that
+// answers has an open ballot. The router must have a map.
+func (c *Client) FetchDecidedMaps(ctx context.Context) error {
 	err := c.retryOnGroupChange(func(view *clustermap.View) error {
 		responses, err := runPoll[protocol.WitnessResponse](ctx, c, poll{
 			view: view, kind: clustermap.MajorityQuorum, method: protocol.Method_READ_WITNESS_STATE,
@@ -19,12 +19,11 @@ func (c *Client) FetchClosedBallot(ctx context.Context) (ballot uint64, _ error)
 			if response.PromisedBallot > response.DecidedBallot {
 				return errOpenBallot
 			}
-			ballot = max(ballot, response.DecidedBallot)
 		}
 		return err
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return ballot, c.FetchMaps(ctx)
+	return c.FetchMaps(ctx)
 }
