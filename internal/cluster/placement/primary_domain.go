@@ -4,6 +4,7 @@ package placement
 // See docs/internals/witnesses.md#two-racks-or-zones.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -97,12 +98,17 @@ func findPeerLabel(
 
 // findSurvivableLevel returns the widest level of which one domain holds at most m fragments of a stripe.
 func findSurvivableLevel(settings *protocol.Settings, servers []*protocol.Node) (level int, isSurvivable bool) {
-	isZone := map[string]bool{}
+	isZone, isStorageZone := map[string]bool{}, map[string]bool{}
 	for _, node := range servers {
 		isZone[node.Zone] = true
+		if node.Role == protocol.Role_ROLE_STORAGE {
+			isStorageZone[node.Zone] = true
+		}
 	}
+	// A genesis has no storage server yet.
+	zoneCount := uint32(cmp.Or(len(isStorageZone), len(isZone)))
 	parityCount := settings.ParityFragmentCount
-	if !isZone[""] && (uint32(len(isZone))*parityCount >= settings.DataFragmentCount+parityCount) {
+	if !isZone[""] && (zoneCount*parityCount >= settings.DataFragmentCount+parityCount) {
 		return zoneLevel, len(servers) > 0
 	}
 	rackLimit := settings.MaxFragmentsPerRack

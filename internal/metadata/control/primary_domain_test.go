@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -68,4 +69,14 @@ func TestNoHalfQuorumBesideMetadataServersOfRevision4(t *testing.T) {
 		d.Settings.Revision = protocol.Revision4
 		require.False(t, d.chooseWitnesses(nil, m.observe(0)).HasHalfQuorum)
 	})
+}
+
+// The third zone stores no fragments, so a stripe of 4+2 survives the loss of neither of the others.
+func TestMetadataZoneDoesNotMakeAStripeSurviveAZone(t *testing.T) {
+	for _, storageZones := range []string{"aaaabbbb", "aaaabbbbbb"} {
+		m := newLayoutFixture(t, 4, 2, storageZones, "abc")
+		set := m.ListWitnessSets()[0]
+		require.False(t, set.HasHalfQuorum, storageZones)
+		require.Equal(t, 3, len(set.NodeIDs)-set.GetQuorumSize(clustermap.MajorityQuorum), storageZones)
+	}
 }
