@@ -98,12 +98,16 @@ func (v *UnreadableVersion) FormatName() string {
 	return name
 }
 
-// CheckCallerRevision refuses the recover of an earlier release, whose quorums need not include the witness group.
+// CheckCallerRevision refuses the recover of a release whose quorums are too small for group, which may be nil.
 // That command changes nothing while a node refuses GET_CACHED_MAP, or a metadata server GET_REPLICAS.
-func (r *SurveyRequest) CheckCallerRevision(nodeName string) error {
-	if r.Revision < Revision4 {
+func (r *SurveyRequest) CheckCallerRevision(nodeName string, group *WitnessGroup) error {
+	minRevision, minRelease := Revision4, "v0.5.0"
+	if group.GetHasHalfQuorum() || group.GetOutgoingHasHalfQuorum() {
+		minRevision, minRelease = Revision5, "v0.6.0"
+	}
+	if r.Revision < minRevision {
 		return Errorf(Code_PRECONDITION_FAILED,
-			"node %q is newer than this command: keep it running, and run recover of v0.5.0 or later", nodeName)
+			"node %q is newer than this command: keep it running, and run recover of %s or later", nodeName, minRelease)
 	}
 	return nil
 }

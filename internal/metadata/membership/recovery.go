@@ -41,7 +41,7 @@ func (m *Member) getHost() (host *multiraft.Host, isEnrolled bool, err error) {
 func (m *Member) handleGetReplicas(
 	_ context.Context, _ *rpc.Call, request *protocol.SurveyRequest,
 ) (rpc.Message, error) {
-	err := request.CheckCallerRevision(m.options.Node.Name)
+	err := request.CheckCallerRevision(m.options.Node.Name, m.options.Router.View().GetWitnessGroup())
 	if err != nil {
 		// v0.3.0 drops the error, and refers to this log.
 		m.options.Logger.Warn("refused a recovery", "error", err)
