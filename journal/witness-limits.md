@@ -36,6 +36,8 @@ In the second and the fifth case, quorums that share one member would serve. But
 **Not tried.** An interruption of 1 s makes a store unverified like a restart, and so stops a cluster whose half quorum lacks a rack. The bound does not require that:
 a copy that has run meanwhile has fenced the store, which any basic quorum shows. A lighter check would, however, no longer detect a machine that resumes from an old memory image.
 
+A reviewer (a model) has checked the bound and each row, and found no error. One layout has no proof: with a single storage machine in a third rack, the group has no half quorum, and needs the primary rack.
+
 ## With all metadata servers up
 
 Commits are then unanimous, and only the generation lease needs the witnesses. Its quorum must intersect that of `recover`, which may restore a backup on other machines

@@ -12,3 +12,5 @@ replica of the control group answered, so it never reached the moved server, whi
 **Cost.** None while a majority answers. Otherwise the same number of probes is spread over more addresses.
 
 **Test.** `TestMovedMetadataServerFindsMovedWitnessesWhileAnotherIsDown`.
+
+A reviewer (a model) has read the fix, and found no defect.

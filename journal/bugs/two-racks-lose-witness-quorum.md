@@ -25,7 +25,8 @@ A half quorum has n/2 members, and its majority quorum n/2 + 2. No argument need
 
 Each pair shares two members, so one may be an old copy, as before. The flag is part of the group, and changes only through a joint group. A drain omits no dead member of such a group,
 since the rest would then share only one. `witness_change.pml` has the three new transitions, and a counterexample for n/2 + 1.
-A `recover` of v0.5.0 that no server refuses would use n/2 + 1, which is safe unless a witness is an old copy.
+A `recover` of v0.5.0 would use n/2 + 1, which is unsafe if a witness is an old copy, so upgraded servers refuse its survey.
+It still runs if no upgraded server with a map answers.
 
 **Cost.**
 
@@ -42,3 +43,10 @@ A `recover` of v0.5.0 that no server refuses would use n/2 + 1, which is safe un
 `TestQuorumsFollowThePrimaryDomainAfterADrain`, `TestInitNamesWhatStopsTheCluster`. On processes, 0 of 60 reads failed with 3 and with 6 metadata servers in the two racks, and with 3 in three racks.
 
 [The cases that remain](../witness-limits.md) each have a proof.
+
+**Review.** A reviewer (a model) has checked every use of a basic quorum, and found none that needs two of them to intersect. On processes, partitions under load, an old metadata
+server beside an old witness, and an upgrade from v0.5.0 gave no stale read and lost no put. With six metadata servers in two racks, the upgrade raised the primary rack from 19 to 26 of 39 replicas. Two defects were fixed:
+
+- The `recover` of v0.5.0 completed with five of eight witnesses. See `TestHalfQuorumRefusesTheSurveyOfRevision4`.
+- A zone with only metadata servers counted toward the zones that a stripe needs. So 4+2 in two storage zones got a half quorum, which tolerates fewer failures, although its stripes
+  survive neither zone's loss. See `TestMetadataZoneDoesNotMakeAStripeSurviveAZone`.
