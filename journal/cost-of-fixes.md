@@ -22,3 +22,17 @@ scripts/bench-local.sh /dev/shm --workload peak --duration 20s
 No cost shows above the noise. The host withheld over 100 s of CPU time from each run of the third pair, and the first `publish` was the machine's first work.
 
 **Not covered.** These runs of `peak` are too short for a steady state. On tmpfs, the added rows cost no disk writes. On a disk, `publish` also [reads recently written files again](stable-scans.md), which was not measured here. The later commit also has the [faster batches](batch-row-cost.md), so the table does not separate their gain from the fixes' cost.
+
+## The fixes after the speed work
+
+These add a hash of the bucket's name to each request, and a record to some publishes. e25c5389 and 3cbcfdfd alternated in the same way, with `peak` for 15 s.
+
+| | e25c5389 | 3cbcfdfd |
+|---|---|---|
+| `download`, s | 0.40; 0.36; 0.33 | 0.32; 0.36; 0.31 |
+| `rm --recursive`, s | 0.24; 0.24; 0.21 | 0.19; 0.24; 0.22 |
+| `peak`, ops/s | 30,774; 38,347; 38,739 | 35,335; 37,544; 36,745 |
+| `peak`, CPU µs for each operation | 748; 605; 595 | 656; 618; 642 |
+| `peak`, put p99 in ms | 32; 20; 21 | 28; 18; 18 |
+
+The ranges overlap. The first run lost 7.5 s of CPU time to its host; in the other two pairs `peak` was 2% and 5% lower with the fixes, so a cost of that size is possible. The times of `publish` were not kept.
