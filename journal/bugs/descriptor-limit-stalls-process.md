@@ -30,3 +30,5 @@ A dial without a descriptor also keeps trying for as long as other connections r
 **Tests.** `TestFullCacheBoundsDialsAndPassesSilentServers` and `TestWaitForReplacementSlotIsNotAttributedToServer`.
 
 A second run, and its control with 1,200 clients, had too little processor time for even the ordinary load, and showed nothing. The errors then still called servers silent: a handshake gives up its slot after 300 ms, so a starved process keeps adding them.
+
+A reviewer (a model) has read the fix, and found no fault. On four cores no put of the scenario failed. On two, which could not serve the ordinary load and where the disks also filled, 1% failed.
