@@ -1276,7 +1276,7 @@ var (
 //
 // It fails with ErrPreconditionFailed, before any delete, if a run above the prefix has files below it. It keeps a
 // run that is published or restored during the call, and fails likewise if that includes earlier objects.
-// It needs a read grant on the whole prefix. No later Publish finishes an interrupted commit of that prefix.
+// It needs a read grant on the whole prefix. No later Publish finishes an interrupted commit within the prefix.
 func (c *Client) DeletePrefix(
 	ctx context.Context, bucket, prefix string, options DeletePrefixOptions,
 ) (DeletedObjects, error) {

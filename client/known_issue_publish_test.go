@@ -3,7 +3,6 @@
 package client_test
 
 import (
-	"context"
 	"errors"
 	"os"
 	"slices"
@@ -88,29 +87,5 @@ func TestKnownIssueKilledCommitKeepsItsSpace(t *testing.T) {
 		hasFiles := func(info client.RunUploadInfo) bool { return info.Size > 0 }
 		isKept := slices.ContainsFunc(f.listRunUploads(bucket), hasFiles)
 		testutil.RequireKnownIssue(t, isKept, "invisible files remain after three times stage_timeout")
-	})
-}
-
-// The removal looks for a commit record only in the shard of its own prefix's manifest.
-func TestKnownIssueRemovalOfAnEnclosingPrefixKeepsACommitRecord(t *testing.T) {
-	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
-		i := f.newInterruptionTest("sequencer", readCreateGrant)
-		store, recorder := i.newPublisherClient("publisher")
-		ctx, cancel := context.WithCancel(f.ctx)
-		defer cancel()
-		recorder.beforeRequest = func(int) {
-			if countRequests(recorder.requests, "CommitMembers") > 0 {
-				f.Network.Crash("publisher")
-				cancel()
-			}
-		}
-		_, err := store.Publish(ctx, writeRun(t, generateSpreadRun(false)), bucket, "year/run", i.options)
-		require.ErrorIs(t, err, context.Canceled)
-		time.Sleep(3 * interruptionStageTimeout)
-		_, err = f.store.DeletePrefix(f.ctx, bucket, "year", client.DeletePrefixOptions{})
-		require.NoError(t, err)
-		store, _ = f.newInterruptionTest("other", readCreateGrant).newPublisherClient("successor")
-		_, err = store.Publish(f.ctx, writeRun(t, generateSpreadRun(false)), bucket, "year/run", i.options)
-		testutil.RequireKnownIssue(t, errors.Is(err, client.ErrPreconditionFailed), "the record refuses other files")
 	})
 }

@@ -435,3 +435,46 @@ func TestFailedPublishThatALaterOneFinishesHasAnUnknownOutcome(t *testing.T) {
 		require.Greater(t, finishedCount, 3)
 	})
 }
+
+// killDuringCommit leaves a commit record of prefix, and no manifest.
+func (i *interruptionTest) killDuringCommit(host, prefix string) {
+	store, recorder := i.newPublisherClient(host)
+	ctx, cancel := context.WithCancel(i.ctx)
+	defer cancel()
+	recorder.beforeRequest = func(int) {
+		if countRequests(recorder.requests, "CommitMembers") > 0 {
+			i.Network.Crash(host)
+			cancel()
+		}
+	}
+	_, err := store.Publish(ctx, writeRun(i.t, generateSpreadRun(false)), i.bucket, prefix, i.options)
+	require.ErrorIs(i.t, err, context.Canceled)
+}
+
+func TestRemovalOfAnEnclosingPrefixDiscardsInterruptedCommits(t *testing.T) {
+	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		_, err := f.store.Publish(f.ctx, writeRun(t, generateSpreadRun(false)), bucket, "run", i.options)
+		require.NoError(t, err)
+		removedPrefixes := []string{"year/a", "year/b", "year/month/c", "year/month/d", "run/analysis", "run/report"}
+		for index, prefix := range append(removedPrefixes, "years/kept") {
+			i.killDuringCommit(fmt.Sprint("publisher-", index), prefix)
+		}
+		time.Sleep(3 * interruptionStageTimeout)
+		for _, prefix := range []string{"year", "run"} {
+			_, err = f.store.DeletePrefix(f.ctx, bucket, prefix, client.DeletePrefixOptions{})
+			require.NoError(t, err)
+		}
+		sameKeyStore, _ := i.newPublisherClient("successor")
+		otherKeyStore, _ := f.newInterruptionTest("other", readCreateGrant).newPublisherClient("other")
+		stores := []*client.Client{sameKeyStore, otherKeyStore}
+		for index, prefix := range removedPrefixes {
+			files := generateSpreadRun(false)
+			_, err = stores[index%2].Publish(f.ctx, writeRun(t, files), bucket, prefix, i.options)
+			require.NoError(t, err, prefix)
+			i.requireStoredRun(prefix, files)
+		}
+		_, err = sameKeyStore.Publish(f.ctx, writeRun(t, generateSpreadRun(false)), bucket, "years/kept", i.options)
+		require.ErrorContains(t, err, "the run is now published in the state that an interrupted publish had verified")
+	})
+}

@@ -49,3 +49,5 @@ After `multipart_timeout` or `uploads abort`, the visible files of a killed comm
 Another access key cannot read the record. A client of v0.5.0 neither writes nor reads one, and its run uploads keep `multipart_timeout`.
 
 A reviewer (a model) has read this, and found that [a removed commit could be published later](bugs/removed-commit-is-published-later.md).
+A second one killed publishers of v0.5.0 and v0.6.0 during their commits before, in and after a rolling upgrade: with a create grant, in a write-once bucket and with `--until`.
+In all 27 cases a repetition, by the other release or by v0.6.0, published the whole run.

@@ -150,12 +150,54 @@ func (s *Server) handleListRunUploads(
 		return nil, err
 	}
 	var response *protocol.ListRunUploadsResponse
-	err = s.runShardListing(ctx, call, s.scans.listings, request.ShardId, func(machine *shard.Shard) (err error) {
-		response, err = machine.ListRunUploads(s.host.DB(), request, scope)
-		return err
-	})
-	if (err == nil) && (response.SizeVT() > 0) {
+	if len(request.RecordShardIds) > 0 {
+		response, err = s.listCommitRecords(ctx, call, request, scope)
+	} else {
+		err = s.runShardListing(ctx, call, s.scans.listings, request.ShardId, func(machine *shard.Shard) (err error) {
+			response, err = machine.ListRunUploads(s.host.DB(), request, scope)
+			return err
+		})
+	}
+	if (err == nil) && (len(response.RunUploads) > 0) {
 		err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
+	}
+	return response, err
+}
+
+// listCommitRecords answers request.RecordShardIds with the first MaxListEntries records of those shards.
+func (s *Server) listCommitRecords(
+	ctx context.Context, call *rpc.Call, request *protocol.ListRunUploadsRequest, scope shard.KeyScope,
+) (_ *protocol.ListRunUploadsResponse, err error) {
+	scan := &shardScan{workBytes: iteratorBytes + 2*estimatePageBytes(protocol.MaxListEntries)}
+	scan.reads, scan.redirects, err = s.confirmScanShards(ctx, call, request.RecordShardIds)
+	if err != nil {
+		return nil, err
+	}
+	var records []*protocol.RunUploadSummary
+	scan.readShards = func(reads []shardRead, yield func() error) error {
+		records = nil
+		for _, read := range reads {
+			err := yield()
+			if err != nil {
+				return err
+			}
+			page, err := read.machine.ListRunUploads(s.host.DB(), request, scope)
+			if err != nil {
+				return err
+			}
+			records = append(records, page.RunUploads...)
+			slices.SortFunc(records, func(a, b *protocol.RunUploadSummary) int {
+				return cmp.Or(
+					cmp.Compare(a.Name.Prefix, b.Name.Prefix), cmp.Compare(a.Name.OwnerKeyId, b.Name.OwnerKeyId))
+			})
+			records = records[:min(len(records), protocol.MaxListEntries)]
+		}
+		return nil
+	}
+	err = s.runShardScan(ctx, call, s.scans.listings, scan)
+	response := &protocol.ListRunUploadsResponse{RunUploads: records, Redirects: scan.redirects}
+	if len(records) == protocol.MaxListEntries {
+		response.NextAfter = records[len(records)-1].Name
 	}
 	return response, err
 }

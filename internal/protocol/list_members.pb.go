@@ -360,6 +360,235 @@ func (x *StagedMember) GetUploadId() []byte {
 	return nil
 }
 
+// ListRunUploadsRequest lists the run uploads whose names follow after, and whose prefixes begin with prefix.
+type ListRunUploadsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ShardId  ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	BucketId BucketID               `protobuf:"varint,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Prefix   string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After    *RunUploadName         `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// From Revision5, replaces shard_id, and selects only the run uploads with a commit record in these shards.
+	// Their summaries have only name and record_checksum.
+	RecordShardIds []ShardID `protobuf:"varint,5,rep,packed,name=record_shard_ids,json=recordShardIds,proto3" json:"record_shard_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListRunUploadsRequest) Reset() {
+	*x = ListRunUploadsRequest{}
+	mi := &file_list_members_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRunUploadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRunUploadsRequest) ProtoMessage() {}
+
+func (x *ListRunUploadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_list_members_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRunUploadsRequest.ProtoReflect.Descriptor instead.
+func (*ListRunUploadsRequest) Descriptor() ([]byte, []int) {
+	return file_list_members_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListRunUploadsRequest) GetShardId() ShardID {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ListRunUploadsRequest) GetBucketId() BucketID {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *ListRunUploadsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListRunUploadsRequest) GetAfter() *RunUploadName {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ListRunUploadsRequest) GetRecordShardIds() []ShardID {
+	if x != nil {
+		return x.RecordShardIds
+	}
+	return nil
+}
+
+type ListRunUploadsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order of prefix, and then of owner.
+	RunUploads []*RunUploadSummary `protobuf:"bytes,1,rep,name=run_uploads,json=runUploads,proto3" json:"run_uploads,omitempty"`
+	// If set, the listing continues after this name.
+	NextAfter *RunUploadName `protobuf:"bytes,2,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"`
+	// Answers record_shard_ids.
+	Redirects     []*Redirect `protobuf:"bytes,3,rep,name=redirects,proto3" json:"redirects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRunUploadsResponse) Reset() {
+	*x = ListRunUploadsResponse{}
+	mi := &file_list_members_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRunUploadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRunUploadsResponse) ProtoMessage() {}
+
+func (x *ListRunUploadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_list_members_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRunUploadsResponse.ProtoReflect.Descriptor instead.
+func (*ListRunUploadsResponse) Descriptor() ([]byte, []int) {
+	return file_list_members_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListRunUploadsResponse) GetRunUploads() []*RunUploadSummary {
+	if x != nil {
+		return x.RunUploads
+	}
+	return nil
+}
+
+func (x *ListRunUploadsResponse) GetNextAfter() *RunUploadName {
+	if x != nil {
+		return x.NextAfter
+	}
+	return nil
+}
+
+func (x *ListRunUploadsResponse) GetRedirects() []*Redirect {
+	if x != nil {
+		return x.Redirects
+	}
+	return nil
+}
+
+// RunUploadSummary describes one shard's part of a run upload.
+type RunUploadSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          *RunUploadName         `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CreatedUnixMs int64                  `protobuf:"varint,2,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	ActiveUnixMs  int64                  `protobuf:"varint,3,opt,name=active_unix_ms,json=activeUnixMs,proto3" json:"active_unix_ms,omitempty"`
+	MemberCount   uint64                 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// The sizes of the members and of their finished parts.
+	MemberBytes uint64 `protobuf:"varint,5,opt,name=member_bytes,json=memberBytes,proto3" json:"member_bytes,omitempty"`
+	// CommitRecord.checksum, if this part has a commit record.
+	RecordChecksum []byte `protobuf:"bytes,6,opt,name=record_checksum,json=recordChecksum,proto3" json:"record_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RunUploadSummary) Reset() {
+	*x = RunUploadSummary{}
+	mi := &file_list_members_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunUploadSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunUploadSummary) ProtoMessage() {}
+
+func (x *RunUploadSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_list_members_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunUploadSummary.ProtoReflect.Descriptor instead.
+func (*RunUploadSummary) Descriptor() ([]byte, []int) {
+	return file_list_members_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RunUploadSummary) GetName() *RunUploadName {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *RunUploadSummary) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *RunUploadSummary) GetActiveUnixMs() int64 {
+	if x != nil {
+		return x.ActiveUnixMs
+	}
+	return 0
+}
+
+func (x *RunUploadSummary) GetMemberCount() uint64 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *RunUploadSummary) GetMemberBytes() uint64 {
+	if x != nil {
+		return x.MemberBytes
+	}
+	return 0
+}
+
+func (x *RunUploadSummary) GetRecordChecksum() []byte {
+	if x != nil {
+		return x.RecordChecksum
+	}
+	return nil
+}
+
 var File_list_members_proto protoreflect.FileDescriptor
 
 const file_list_members_proto_rawDesc = "" +
@@ -395,7 +624,26 @@ const file_list_members_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x1b\n" +
-	"\tupload_id\x18\x04 \x01(\fR\buploadIdB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\tupload_id\x18\x04 \x01(\fR\buploadId\"\xbf\x01\n" +
+	"\x15ListRunUploadsRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
+	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12,\n" +
+	"\x05after\x18\x04 \x01(\v2\x16.cpstore.RunUploadNameR\x05after\x12(\n" +
+	"\x10record_shard_ids\x18\x05 \x03(\rR\x0erecordShardIds\"\xbc\x01\n" +
+	"\x16ListRunUploadsResponse\x12:\n" +
+	"\vrun_uploads\x18\x01 \x03(\v2\x19.cpstore.RunUploadSummaryR\n" +
+	"runUploads\x125\n" +
+	"\n" +
+	"next_after\x18\x02 \x01(\v2\x16.cpstore.RunUploadNameR\tnextAfter\x12/\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xfb\x01\n" +
+	"\x10RunUploadSummary\x12*\n" +
+	"\x04name\x18\x01 \x01(\v2\x16.cpstore.RunUploadNameR\x04name\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12$\n" +
+	"\x0eactive_unix_ms\x18\x03 \x01(\x03R\factiveUnixMs\x12!\n" +
+	"\fmember_count\x18\x04 \x01(\x04R\vmemberCount\x12!\n" +
+	"\fmember_bytes\x18\x05 \x01(\x04R\vmemberBytes\x12'\n" +
+	"\x0frecord_checksum\x18\x06 \x01(\fR\x0erecordChecksumB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_list_members_proto_rawDescOnce sync.Once
@@ -409,26 +657,35 @@ func file_list_members_proto_rawDescGZIP() []byte {
 	return file_list_members_proto_rawDescData
 }
 
-var file_list_members_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_list_members_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_list_members_proto_goTypes = []any{
-	(*ListMembersRequest)(nil),  // 0: cpstore.ListMembersRequest
-	(*ListMembersResponse)(nil), // 1: cpstore.ListMembersResponse
-	(*MemberPage)(nil),          // 2: cpstore.MemberPage
-	(*StagedMember)(nil),        // 3: cpstore.StagedMember
-	(*Redirect)(nil),            // 4: cpstore.Redirect
-	(*CommitRecord)(nil),        // 5: cpstore.CommitRecord
+	(*ListMembersRequest)(nil),     // 0: cpstore.ListMembersRequest
+	(*ListMembersResponse)(nil),    // 1: cpstore.ListMembersResponse
+	(*MemberPage)(nil),             // 2: cpstore.MemberPage
+	(*StagedMember)(nil),           // 3: cpstore.StagedMember
+	(*ListRunUploadsRequest)(nil),  // 4: cpstore.ListRunUploadsRequest
+	(*ListRunUploadsResponse)(nil), // 5: cpstore.ListRunUploadsResponse
+	(*RunUploadSummary)(nil),       // 6: cpstore.RunUploadSummary
+	(*Redirect)(nil),               // 7: cpstore.Redirect
+	(*CommitRecord)(nil),           // 8: cpstore.CommitRecord
+	(*RunUploadName)(nil),          // 9: cpstore.RunUploadName
 }
 var file_list_members_proto_depIdxs = []int32{
-	3, // 0: cpstore.ListMembersResponse.members:type_name -> cpstore.StagedMember
-	2, // 1: cpstore.ListMembersResponse.pages:type_name -> cpstore.MemberPage
-	4, // 2: cpstore.ListMembersResponse.redirects:type_name -> cpstore.Redirect
-	5, // 3: cpstore.ListMembersResponse.commit_record:type_name -> cpstore.CommitRecord
-	3, // 4: cpstore.MemberPage.members:type_name -> cpstore.StagedMember
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: cpstore.ListMembersResponse.members:type_name -> cpstore.StagedMember
+	2,  // 1: cpstore.ListMembersResponse.pages:type_name -> cpstore.MemberPage
+	7,  // 2: cpstore.ListMembersResponse.redirects:type_name -> cpstore.Redirect
+	8,  // 3: cpstore.ListMembersResponse.commit_record:type_name -> cpstore.CommitRecord
+	3,  // 4: cpstore.MemberPage.members:type_name -> cpstore.StagedMember
+	9,  // 5: cpstore.ListRunUploadsRequest.after:type_name -> cpstore.RunUploadName
+	6,  // 6: cpstore.ListRunUploadsResponse.run_uploads:type_name -> cpstore.RunUploadSummary
+	9,  // 7: cpstore.ListRunUploadsResponse.next_after:type_name -> cpstore.RunUploadName
+	7,  // 8: cpstore.ListRunUploadsResponse.redirects:type_name -> cpstore.Redirect
+	9,  // 9: cpstore.RunUploadSummary.name:type_name -> cpstore.RunUploadName
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_list_members_proto_init() }
@@ -445,7 +702,7 @@ func file_list_members_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_list_members_proto_rawDesc), len(file_list_members_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,3 +11,5 @@ Suspected by a tester, and reproduced in a simulation by a reviewer (both models
 **Cost.** After such a recovery, the versions that are really lost need `--overwrite` too.
 
 **Test.** `TestFailbackAfterLostCommitsRestoresNoDeletedObject`.
+
+A second reviewer (a model) has read the fix, and found no defect.

@@ -7,3 +7,5 @@ Suspected by a tester, and reproduced in a simulation by a reviewer (both models
 **Fix.** It also does so before it changes the tags of an original. The tags remain a conflict without `--overwrite`.
 
 **Test.** `TestFailbackRestoresReclaimedContentWithOtherTags`.
+
+A second reviewer (a model) has read the fix, and found no defect.

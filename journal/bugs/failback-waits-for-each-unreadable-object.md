@@ -9,3 +9,5 @@ Suspected by a tester, and reproduced in a simulation by a reviewer (both models
 **Safety.** A read of the target that ends early causes a needless write of equal content. One of the source fails its key, as its own timeout would.
 
 **Test.** `TestFailbackWaitsOnceForManyReclaimedObjects`.
+
+A second reviewer (a model) has read the fix, and found no defect.

@@ -7,3 +7,5 @@ Found by `TestSimulatedCluster`, before the release of [commit records](../commi
 **Fix.** Once a call has sent its record, it fails with `ErrOutcomeUnknown`. The exceptions are a refusal after which it has aborted its run upload, and a changed file that the record lacks.
 
 **Test.** `TestFailedPublishThatALaterOneFinishesHasAnUnknownOutcome`.
+
+A reviewer (a model) has read the fix, and found no defect.

@@ -15,3 +15,5 @@ Found by a tester (a model). With the witnesses' file systems full, the loss of 
 **Test.** `TestFullDiskHoldsElectionsOfEveryShardAndReportsMore`.
 
 A reviewer (a model) has read the fix, and replaced the late save by the padded check.
+
+A second reviewer (a model) has read the padded check. It found no defect.

@@ -11,3 +11,5 @@ Found by a tester (a model), without a fault. Beside `run-42-repeat` with 1,200 
 **Cost.** Up to two requests for each level of directories, at the end of a listing, and 16 bytes or so for each of up to a million created keys.
 
 **Tests.** `TestMirrorToMinIOBesideRunWithLongerName`, `TestMirrorToMinIOBeforeObjectAfterRuns`, `TestMirrorToMinIOBelowDeletedKey`.
+
+A second reviewer (a model) has read the second fix. It found no defect.

@@ -12,3 +12,5 @@ A reviewer, a model, found the first and the last bug. A tester, also a model, r
 **Cost.** A program that skips a large directory and returns to it gets a slower read-ahead until it has caught up. A reader that jumps beyond all fetched files still wastes up to 16 for each one.
 
 **What stays open.** A `stat` that comes over 0.1 s after the output's last write still finds an unconfirmed directory newer. Only a listing could prove otherwise, and the mount cannot tell a `stat` from a permission check.
+
+A second reviewer (a model) has read the fix, and found no defect.

@@ -5,14 +5,18 @@ The next `publish --until` published that old state at its marker, without the l
 
 **Cause.** A record that lacked a file was ignored, but stayed. The next publisher staged the same files, which completed it.
 
-**Fix.** `AbortRunUpload` can remove one record, which it names by its checksum. `rm --recursive` of a prefix without a manifest does that for the records of that prefix.
+**Fix.** `AbortRunUpload` can remove one record, which it names by its checksum. `rm --recursive` does that for the records at and below its prefix, after its deletes have succeeded.
 A publisher does it for an incomplete record before its first upload, which covers files that were deleted in another way.
 
 **Safety.** A discard publishes nothing, and keeps the members, so a publisher that still runs loses only the means to be finished by another process.
 Members on unreachable disks make a record incomplete for a while. So a publisher that conflicts with a visible file keeps the record, and so does one that waits at the recorded marker.
 
-**Cost.** One read of one shard, beside the deletes, for each removal of a prefix without a manifest. The removal of a published run is unchanged.
+**Cost.** Each removal sends one more request to each metadata server, beside its deletes. That is one seek in each shard, and one row for each run upload below the prefix.
+So 3,000 removals with 256 shards make 768,000 more seeks, as many as their listings, and no log entry unless they find a record.
 
-**Limit.** The removal of an enclosing prefix does not find the record. That then takes effect if none of its files was visible, and refuses other access keys, until `uploads abort`.
+**Enclosing prefixes.** The first fix asked only the shard of the prefix's own manifest, so the removal of an enclosing prefix or run left the record. A second reviewer (a model) added the listing of all shards.
+A record that exists before the removal is in one shard, whose leader lists it after a read index. It found no other defect.
 
-**Test.** `TestRemovalOfAPrefixDiscardsItsInterruptedCommit`, `TestUploadsDoNotCompleteTheRecordOfDeletedFiles`, `TestAbortWithAChecksumRemovesOnlyThatCommitRecord`.
+**Limit.** `rm --recursive` of v0.5.0 knows no records. After it, the same access key finishes a record if none of its files was visible.
+
+**Test.** `TestRemovalOfAPrefixDiscardsItsInterruptedCommit`, `TestRemovalOfAnEnclosingPrefixDiscardsInterruptedCommits`, `TestUploadsDoNotCompleteTheRecordOfDeletedFiles`, `TestAbortWithAChecksumRemovesOnlyThatCommitRecord`.

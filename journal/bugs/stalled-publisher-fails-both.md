@@ -18,3 +18,5 @@ It now waits for that delete or for a manifest, and then tries again. The wait c
 If the other one stalls again for that long, both fail, and the one with the run upload succeeds when it is repeated.
 
 **Test.** `TestStalledPublisherAndItsSuccessorDoNotBothFail` stalls the first one before each request in turn. `TestIdleClaimPassesToAnotherSource` now requires that the earlier intent ends, from revision 5.
+
+A second reviewer (a model) has read the wait. It found no defect.

@@ -16,3 +16,5 @@ Scripts: `healthy_while_metadata_disks_hang`, `healthy_while_sole_voter_lacks_le
 
 A reviewer, which was a model, has read this fix and found one gap. `status --wait` passed while too few witnesses could save their state, so the next step of a rolling restart stopped all puts.
 It now fails then, unless a disk is full before the confirmation of a recovery. `TestUnwritableWitnessesCountTowardNoQuorum` covers it.
+
+A second reviewer (a model) has read that change. It found no defect.

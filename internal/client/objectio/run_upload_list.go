@@ -31,7 +31,7 @@ func (c *Client) ListRunUploads(ctx context.Context, bucket, prefix string) ([]R
 	}
 	var mutex sync.Mutex
 	infos := map[[2]string]RunUploadInfo{}
-	addSummary := func(summary *protocol.RunUploadSummary) bool {
+	addSummary := func(summary *protocol.RunUploadSummary) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		name := [2]string{summary.Name.GetPrefix(), summary.Name.GetOwnerKeyId()}
@@ -43,10 +43,24 @@ func (c *Client) ListRunUploads(ctx context.Context, bucket, prefix string) ([]R
 		info.FileCount += int64(summary.MemberCount)
 		info.Size += int64(summary.MemberBytes)
 		infos[name] = info
-		return true
 	}
 	listShard := func(ctx context.Context, shardID protocol.ShardID) error {
-		return c.listShardRunUploads(ctx, incarnation.bucketID, shardID, prefix, addSummary)
+		request := &protocol.ListRunUploadsRequest{ShardId: shardID, BucketId: incarnation.bucketID, Prefix: prefix}
+		for {
+			response := &protocol.ListRunUploadsResponse{}
+			err := c.queryQueuedShard(ctx, request.BucketId, shardID, protocol.Method_LIST_RUN_UPLOADS,
+				request, response)
+			if err != nil {
+				return err
+			}
+			for _, summary := range response.RunUploads {
+				addSummary(summary)
+			}
+			if response.NextAfter == nil {
+				return nil
+			}
+			request.After = response.NextAfter
+		}
 	}
 	err = forEachShard(ctx, ListShardIDs(c.GetSettings().ShardCount), listShard)
 	if err != nil {
@@ -55,30 +69,6 @@ func (c *Client) ListRunUploads(ctx context.Context, bucket, prefix string) ([]R
 	return slices.SortedFunc(maps.Values(infos), func(a, b RunUploadInfo) int {
 		return cmp.Or(cmp.Compare(a.Prefix, b.Prefix), cmp.Compare(a.Owner, b.Owner))
 	}), nil
-}
-
-// listShardRunUploads calls visit for the run uploads whose prefixes begin with prefix, until it returns false.
-func (c *Client) listShardRunUploads(
-	ctx context.Context, bucketID protocol.BucketID, shardID protocol.ShardID, prefix string,
-	visit func(*protocol.RunUploadSummary) bool,
-) error {
-	request := &protocol.ListRunUploadsRequest{ShardId: shardID, BucketId: bucketID, Prefix: prefix}
-	for {
-		response := &protocol.ListRunUploadsResponse{}
-		err := c.queryQueuedShard(ctx, bucketID, shardID, protocol.Method_LIST_RUN_UPLOADS, request, response)
-		if err != nil {
-			return err
-		}
-		for _, summary := range response.RunUploads {
-			if !visit(summary) {
-				return nil
-			}
-		}
-		if response.NextAfter == nil {
-			return nil
-		}
-		request.After = response.NextAfter
-	}
 }
 
 // AbortRunUpload discards the files of an element of ListRunUploads. A publisher that is still running uploads them

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -132,22 +133,52 @@ type CommitRecord struct {
 	Content protocol.CommitRecordContent
 }
 
-// ListCommitRecords returns those of all access keys for exactly prefix, which ends with a slash.
+// ListCommitRecords returns those of all access keys whose prefixes begin with prefix, with one request to each
+// metadata server. After a change of leader, it may return a record twice.
 func (c *Client) ListCommitRecords(ctx context.Context, bucket, prefix string) (ids []CommitRecordID, _ error) {
 	t, err := c.resolveTarget(ctx, bucket, prefix)
 	if (err != nil) || !c.SupportsCommitRecords() {
 		return nil, err
 	}
-	err = c.listShardRunUploads(ctx, t.bucketID, c.getManifestShardID(t), prefix,
-		func(summary *protocol.RunUploadSummary) bool {
-			// The run uploads of prefix precede those below it.
-			hasPrefix := summary.Name.GetPrefix() == prefix
-			if hasPrefix && (len(summary.RecordChecksum) > 0) {
-				ids = append(ids, CommitRecordID{t, summary.Name.GetOwnerKeyId(), summary.RecordChecksum})
-			}
-			return hasPrefix
+	var mutex sync.Mutex
+	query := func(send sendFunction, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+		records, redirects, err := listServerRecords(send, t, shardIDs)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, record := range records {
+			id := CommitRecordID{target: t, ownerKeyID: record.Name.GetOwnerKeyId(), checksum: record.RecordChecksum}
+			id.target.Key = record.Name.GetPrefix()
+			ids = append(ids, id)
+		}
+		return redirects, err
+	}
+	err = c.queryShards(ctx, t.bucketID, ListShardIDs(c.GetSettings().ShardCount), query)
+	return ids, t.wrapError("list the commit records of", err)
+}
+
+// listServerRecords returns at least the commit records below t of the shards that one server does not redirect.
+func listServerRecords(
+	send sendFunction, t Target, shardIDs []protocol.ShardID,
+) (records []*protocol.RunUploadSummary, redirects []*protocol.Redirect, _ error) {
+	request := &protocol.ListRunUploadsRequest{BucketId: t.bucketID, Prefix: t.Key}
+	request.RecordShardIds = slices.Clone(shardIDs)
+	for len(request.RecordShardIds) > 0 {
+		response := &protocol.ListRunUploadsResponse{}
+		err := send(protocol.Method_LIST_RUN_UPLOADS, request, response)
+		if err != nil {
+			return nil, nil, err
+		}
+		records = append(records, response.RunUploads...)
+		redirects = append(redirects, response.Redirects...)
+		if response.NextAfter == nil {
+			break
+		}
+		request.After = response.NextAfter
+		request.RecordShardIds = slices.DeleteFunc(request.RecordShardIds, func(id protocol.ShardID) bool {
+			return isRedirected(redirects, id)
 		})
-	return ids, err
+	}
+	return records, redirects, nil
 }
 
 // DiscardCommitRecord keeps the members, and any later record. Another owner's record needs a write grant.

@@ -60,7 +60,7 @@ type prefixDeletion struct {
 //
 // It fails with ErrPreconditionFailed, before any delete, if a run above the prefix has files below it. It keeps a
 // run that is published or restored during the call, and fails likewise if that includes earlier objects.
-// It needs a read grant on the whole prefix. No later Publish finishes an interrupted commit of that prefix.
+// It needs a read grant on the whole prefix. No later Publish finishes an interrupted commit within the prefix.
 func (c *Client) DeletePrefix(
 	ctx context.Context, bucket, prefix string, options DeletePrefixOptions,
 ) (DeletedObjects, error) {
@@ -120,13 +120,8 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	return err
 }
 
-// listCommitRecords finds the interrupted commits of the prefix itself, which a later publisher would finish.
-// The commit of a manifest leaves none.
+// listCommitRecords finds the interrupted commits at and below the prefix, which a later publisher would finish.
 func (d *prefixDeletion) listCommitRecords(ctx context.Context) ([]objectio.CommitRecordID, error) {
-	_, hasManifest := d.manifests[d.prefix+ManifestName]
-	if hasManifest {
-		return nil, nil
-	}
 	ids, err := d.client.objects.ListCommitRecords(ctx, d.bucket, d.prefix)
 	if errors.Is(err, objectio.ErrPermissionDenied) || errors.Is(err, objectio.ErrInvalidArgument) {
 		// The caller may not write below the prefix, or no key can begin with it.

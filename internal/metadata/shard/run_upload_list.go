@@ -49,6 +49,7 @@ func (s *Shard) ListMembers(
 }
 
 // ListRunUploads returns a page of this shard's run uploads whose prefixes are in scope.
+// With record_shard_ids, it omits those without a commit record.
 func (s *Shard) ListRunUploads(
 	db *pebble.DB, request *protocol.ListRunUploadsRequest, scope KeyScope,
 ) (*protocol.ListRunUploadsResponse, error) {
@@ -69,7 +70,14 @@ func (s *Shard) ListRunUploads(
 			if (runUpload.Id < deletionIndex) || !scope.ContainsKey(runUpload.Name.Prefix) {
 				continue
 			}
-			summary := r.summarizeRunUpload(request.BucketId, runUpload)
+			summary := &protocol.RunUploadSummary{
+				Name: runUpload.Name, RecordChecksum: runUpload.CommitRecord.GetChecksum(),
+			}
+			if len(request.RecordShardIds) == 0 {
+				r.summarizeRunUpload(request.BucketId, runUpload, summary)
+			} else if runUpload.CommitRecord == nil {
+				continue
+			}
 			response.RunUploads = append(response.RunUploads, summary)
 			rowCount += summary.MemberCount
 			if (rowCount >= maxSummarizedRows) || (len(response.RunUploads) == protocol.MaxListEntries) {
@@ -81,11 +89,11 @@ func (s *Shard) ListRunUploads(
 	})
 }
 
-func (r *reader) summarizeRunUpload(bucketID protocol.BucketID, runUpload *row.RunUpload) *protocol.RunUploadSummary {
-	summary := &protocol.RunUploadSummary{
-		Name: runUpload.Name, CreatedUnixMs: runUpload.CreatedUnixMs, ActiveUnixMs: runUpload.ActiveUnixMs,
-		RecordChecksum: runUpload.CommitRecord.GetChecksum(),
-	}
+// summarizeRunUpload sets the times and the totals of summary.
+func (r *reader) summarizeRunUpload(
+	bucketID protocol.BucketID, runUpload *row.RunUpload, summary *protocol.RunUploadSummary,
+) {
+	summary.CreatedUnixMs, summary.ActiveUnixMs = runUpload.CreatedUnixMs, runUpload.ActiveUnixMs
 	rows := r.makeMemberKey(runUpload.Id, "")
 	for key, value := range r.scanPrefix(rows) {
 		member := &row.Member{}
@@ -96,7 +104,6 @@ func (r *reader) summarizeRunUpload(bucketID protocol.BucketID, runUpload *row.R
 			summary.MemberBytes += r.sumPartSizes(r.getUpload(bucketID, string(key[len(rows):]), member.UploadId))
 		}
 	}
-	return summary
 }
 
 // sumPartSizes returns the size of the finished parts of upload, which may be nil.
