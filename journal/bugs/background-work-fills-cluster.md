@@ -25,3 +25,5 @@ The remainder was first a share of the whole cluster. When a zone's servers were
 **Tests.** `TestRecodingOfRetainedVersionsThatCannotFitIsRefused`, `TestRebuildOfZoneLeavesSpaceForPuts`, `TestRecodingThatDoesNotFitLeavesSpaceForPuts`, `TestRecodingThatFreesSpaceLeavesSpaceForPutsMeanwhile`. `TestSmallRepairEndsOnNearlyFullCluster` excludes a fixed reserve.
 
 A reviewer (a model) has read the fix and repeated its reproduction, and found no defect.
+
+A second reviewer (a model) has read the change for the last stripes, and found no defect. The test with five puts failed 3 of 3 runs without a reserve. With eight, it passed 25 of 25.
