@@ -662,6 +662,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Tests and the fault harness
 
+- [The test of the AWS CLI's CRT client failed once on a busy machine](aws-crt-race-fails-client-test.md)
 - [A test of full metadata disks raced with a compaction](full-disk-test-races-compaction.md)
 - [The history IDs masked the mutant for appends](history-ids-mask-append-mutant.md)
 - [`sync.Once` around a request hung simulated tests](once-stops-simulated-time.md)

@@ -114,7 +114,22 @@ type tool struct {
 
 func (f *fixture) newTool(prefix ...string) tool { return tool{f, prefix} }
 
-func (t tool) execute(arguments []string) testcluster.Output {
+// crtRaceMessage is the AWS CLI's error if its CRT client ends a transfer before s3transfer has recorded the request.
+const crtRaceMessage = "'NoneType' object has no attribute 'result'"
+
+// execute repeats a command that has failed in that race, which no server can cause or prevent.
+func (t tool) execute(arguments []string) (output testcluster.Output) {
+	const maxTryCount = 5
+	for range maxTryCount {
+		output = t.executeOnce(arguments)
+		if !strings.Contains(output.Stderr, crtRaceMessage) {
+			break
+		}
+	}
+	return output
+}
+
+func (t tool) executeOnce(arguments []string) testcluster.Output {
 	command := exec.CommandContext(t.fixture.Context(), t.prefix[0], t.prefix[1:]...)
 	command.Args = append(command.Args, arguments...)
 	command.Dir = t.fixture.directory

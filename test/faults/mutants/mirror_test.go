@@ -69,7 +69,7 @@ func TestEachRuleOfTheMirrorHasAFailingTest(t *testing.T) {
 			"TestManifestOfLostFilesIsKeptAndRestored"),
 		"later-write-keeps-lost-version": newRule("mirror/guard.go", "recoveries.checkNotLost(c.object)", "ctx.Err()",
 			"TestWriteAfterRecoveryReplacesNoLostVersion"),
-		"deleted-original-stays-deleted": newRule("mirror/recovery.go", "return objection", "return nil",
+		"deleted-original-stays-deleted": newRule("mirror/recovery.go", "return objection", "_ = objection; return nil",
 			"TestFailbackRestoresWhatWasLostAndNotWhatWasDeleted"),
 		"manifest-is-no-leftover": newRule("mirror/guard.go", "if isManifest {", "if isManifest && false {",
 			"TestEnclosingRunReplacesNoWholeNestedRun"),
