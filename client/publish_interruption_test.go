@@ -193,7 +193,7 @@ func TestKilledPublishIsFinishedAfterEveryFileHasChanged(t *testing.T) {
 					i.requireStoredRun(p.prefix, p.files)
 					finishedCount++
 				}
-				require.Greater(t, finishedCount, 3)
+				require.Positive(t, finishedCount)
 				require.Empty(t, f.listRunUploads(i.bucket))
 			})
 		})
@@ -432,7 +432,7 @@ func TestFailedPublishThatALaterOneFinishesHasAnUnknownOutcome(t *testing.T) {
 				require.NotErrorIs(t, p.err, client.ErrUnavailable)
 			}
 		}
-		require.Greater(t, finishedCount, 3)
+		require.Positive(t, finishedCount)
 	})
 }
 

@@ -58,8 +58,12 @@ func (u *manyPartUpload) requireReadableObject() {
 
 // replaceStorageDisks empties the first serverCount storage servers at once.
 func (f *fixture) replaceStorageDisks(serverCount int) {
-	for _, node := range f.listStorageNodes()[:serverCount] {
+	nodes := f.listStorageNodes()[:serverCount]
+	// All stop first: repair could otherwise rebuild the first disk's fragments before the last disk is emptied.
+	for _, node := range nodes {
 		node.Kill()
+	}
+	for _, node := range nodes {
 		node.ReplaceDisk(filesystem.NewMemory())
 		require.NoError(f.t, node.Start())
 	}

@@ -24,6 +24,7 @@ The counts are runs in simulated time on a loaded machine.
 | Simulated clusters refuse [tunnels](tunnels.md) by default | Most simulated tests have one path to each server, unlike production | Seven tests arrange a race on one link, and others would pass without their race. Each needs a fault on the tunnel too |
 | 3255c2fb: the [orphan check](bugs/orphan-check-counts-rebalancing.md) limits each orphan's age, and no longer waits for a scan without any | Endless moves pass, since each orphan is young. A late orphan has the whole limit | The old form fails a correct rebalance that outlasts the limit, and found endless work only by chance. It needs a separate check that moves end, with a limit derived from the stored bytes |
 | 3255c2fb: the fixture may have 3 MiB instead of 2 | Only a limit on the repository's growth; no check of the product | The fixture now holds runs, and has 2,805,390 bytes |
+| Two tests of a killed publish require one kill after the commit record instead of four. No second model has read this row | A test may reach fewer points of the commit. The checks of each run are unchanged | The commit's requests are concurrent, so the number that follow the record varies: 3 to 7 in one of the tests |
 
 Outside the harness, `TestRebalanceOfFewFragmentsEnds` and `TestAddedServerDoesNotKeepNearlyEmptyClusterRebalancing` detect an endless rebalance, but not after random faults.
 
