@@ -115,3 +115,8 @@ These alternated three times on an idle machine with 32 cores, with `scripts/ben
 | `large` puts for 5 s | 1,100; 2,212; 2,851 | 1,409; 2,384; 3,246 |
 
 The puts of both builds rise from run to run, so their difference means nothing. These runs are too short for a steady state.
+
+## After the later fixes
+
+**Question for a fleet.** Commit records, audit records before the reply, the mount's timeouts and the new progress rules came after the runs above. Do they fail or slow the bursts at full size?
+Does a caught-up watcher scan a row after a power loss? The cluster is the same, since those costs grow with the numbers of servers, shards and clients.
