@@ -81,11 +81,27 @@ func (i *interruptionTest) newPublisherClient(host string) (*client.Client, *req
 	return i.recordRequests(config)
 }
 
-// interruptPublish returns once it has called interrupt with the host, before the request with requestIndex.
+// interruptionPoint selects the request with index. If firstName is set, the first request of that name has index 0.
+type interruptionPoint struct {
+	firstName string
+	index     int
+}
+
+// isNextRequest requires the mutex of recorder.
+func (p interruptionPoint) isNextRequest(recorder *requestRecorder) bool {
+	requests := append(slices.Clip(recorder.requests), sentRequest{name: recorder.nextName})
+	firstIndex := slices.IndexFunc(requests, func(request sentRequest) bool {
+		return (p.firstName == "") || (request.name == p.firstName)
+	})
+	return (firstIndex >= 0) && (len(recorder.requests) == firstIndex+p.index)
+}
+
+// interruptPublish returns once it has called interrupt with the host, before the request of point.
 func (i *interruptionTest) interruptPublish(
-	files fstest.MapFS, requestIndex int, interrupt func(host string),
+	files fstest.MapFS, point interruptionPoint, interrupt func(host string),
 ) *interruptedPublish {
-	p := &interruptedPublish{files: files, directory: writeRun(i.t, files), prefix: fmt.Sprint("run-", requestIndex)}
+	p := &interruptedPublish{files: files, directory: writeRun(i.t, files)}
+	p.prefix = fmt.Sprint("run-", point.firstName, point.index)
 	p.host = "publisher-" + p.prefix
 	if i.options.Until != "" {
 		writeMarker(i.t, p.directory)
@@ -93,8 +109,8 @@ func (i *interruptionTest) interruptPublish(
 	}
 	store, recorder := i.newPublisherClient(p.host)
 	stopped := make(chan bool, 2)
-	recorder.beforeRequest = func(requestCount int) {
-		if requestCount == requestIndex {
+	recorder.beforeRequest = func(int) {
+		if point.isNextRequest(recorder) {
 			p.sentRequests = recorder.requests
 			interrupt(p.host)
 			stopped <- true
@@ -111,10 +127,16 @@ func (i *interruptionTest) interruptPublish(
 	return p
 }
 
-// killAtEachRequest returns one killed publish for each request that a whole one sends.
-func (i *interruptionTest) killAtEachRequest() (killed []*interruptedPublish) {
-	for requestIndex := 0; ; requestIndex++ {
-		p := i.interruptPublish(generateSpreadRun(true), requestIndex, i.Network.Crash)
+// killAtEachRequest returns at least one killed publish for each request that a whole one sends. The number of
+// requests before the commit varies between publishes, so the second series counts from the commit's first one.
+func (i *interruptionTest) killAtEachRequest() []*interruptedPublish {
+	return append(i.killFromRequest(""), i.killFromRequest("CommitMembers")...)
+}
+
+// killFromRequest kills a publish at each interruptionPoint with firstName.
+func (i *interruptionTest) killFromRequest(firstName string) (killed []*interruptedPublish) {
+	for point := (interruptionPoint{firstName: firstName}); ; point.index++ {
+		p := i.interruptPublish(generateSpreadRun(true), point, i.Network.Crash)
 		p.stopPublisher()
 		if !p.isInterrupted {
 			require.NoError(i.t, p.err)
@@ -193,7 +215,7 @@ func TestKilledPublishIsFinishedAfterEveryFileHasChanged(t *testing.T) {
 					i.requireStoredRun(p.prefix, p.files)
 					finishedCount++
 				}
-				require.Positive(t, finishedCount)
+				require.Greater(t, finishedCount, 3)
 				require.Empty(t, f.listRunUploads(i.bucket))
 			})
 		})
@@ -271,7 +293,7 @@ func TestStalledPublisherAndItsSuccessorDoNotBothFail(t *testing.T) {
 
 // racePublishers stalls a publish at requestIndex, until one of second has stored some files or has ended.
 func (i *interruptionTest) racePublishers(second *interruptionTest, requestIndex int) (isInterrupted bool) {
-	stalled := i.interruptPublish(generateSpreadRun(false), requestIndex, i.Network.Stall)
+	stalled := i.interruptPublish(generateSpreadRun(false), interruptionPoint{index: requestIndex}, i.Network.Stall)
 	if !stalled.isInterrupted {
 		require.NoError(i.t, stalled.err)
 		return false
@@ -306,7 +328,7 @@ func TestAbortAtAnyRequestDoesNotBlockAWriteOncePrefix(t *testing.T) {
 		i := f.newInterruptionTest("sequencer", admin.Grant{Bucket: writeOnceBucket, CanCreate: true})
 		i.options.Until = instrument.MarkerName
 		for requestIndex, isInterrupted := 0, true; isInterrupted; requestIndex++ {
-			p := i.interruptPublish(generateSpreadRun(true), requestIndex, f.Network.Stall)
+			p := i.interruptPublish(generateSpreadRun(true), interruptionPoint{index: requestIndex}, f.Network.Stall)
 			isInterrupted = p.isInterrupted
 			info := client.RunUploadInfo{Bucket: i.bucket, Prefix: p.prefix + "/", Owner: i.accessKey}
 			require.NoError(t, f.store.AbortRunUpload(f.ctx, info))
@@ -432,7 +454,7 @@ func TestFailedPublishThatALaterOneFinishesHasAnUnknownOutcome(t *testing.T) {
 				require.NotErrorIs(t, p.err, client.ErrUnavailable)
 			}
 		}
-		require.Positive(t, finishedCount)
+		require.Greater(t, finishedCount, 3)
 	})
 }
 

@@ -37,6 +37,8 @@ type requestRecorder struct {
 	requests []sentRequest
 	// beforeRequest, if set, receives the number of recorded requests before each is sent.
 	beforeRequest func(requestCount int)
+	// nextName is the name of the request for which beforeRequest runs.
+	nextName string
 }
 
 // newRecordedClient returns a client on the host name, with an access key that has grant.
@@ -80,6 +82,7 @@ func (r *requestRecorder) addRequest(method protocol.Method, message []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.beforeRequest != nil {
+		r.nextName = name
 		r.beforeRequest(len(r.requests))
 	}
 	r.requests = append(r.requests, sentRequest{name: name, sentAt: time.Now()})
