@@ -131,6 +131,8 @@ type Call struct {
 	// arrivalTime is that of the request's prefix.
 	arrivalTime      time.Time
 	queueNanoseconds atomic.Int64
+	// reportAgeNanoseconds is the time from arrivalTime to the latest progress report, or 0.
+	reportAgeNanoseconds atomic.Int64
 	// deadline is zero if the caller sent no timeout.
 	deadline time.Time
 }

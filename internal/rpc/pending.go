@@ -27,8 +27,8 @@ type Pending struct {
 	connection    *clientConnection
 	id            uint64
 	connectDelay  time.Duration
-	// hasLinkProgress means that slowCalls has counted the call. It is guarded by clientConnection.mutex.
-	hasLinkProgress bool
+	// linkWait is nil until slowCalls has counted the call. It is guarded by clientConnection.mutex.
+	linkWait *linkWait
 	// slowCalls, onProgress and onProvisional may be nil.
 	slowCalls     *SlowCallBudget
 	onProgress    func()

@@ -8,7 +8,7 @@ Found by a tester (a model). `publish` of 40 MiB at 4 Mbit/s exited with 6, as d
 A server names a request that has been arriving for 300 ms in its keep-alive pongs. A client notices a frame that has been arriving as long. Fast frames do not count, so a hung disk beside a busy connection still times out.
 Over TLS, the timeout of a write now bounds a pause, as on plain TCP, and not a batch of 272 KiB.
 
-**Limits.** A server of v0.5.0 names no request. A request must still arrive within 2 minutes. While slow replies keep arriving on a connection, a job's call to a hung disk of that server keeps waiting.
+**Limits.** A server of v0.5.0 names no request. A request must still arrive within 2 minutes. At first, any slow reply also [postponed the timeout of a hung call](slow-replies-hide-hung-call.md).
 
 **Cost.** One atomic increment for each frame, and one allocation for each fragment request of a job. No packet is added.
 
