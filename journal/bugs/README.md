@@ -457,6 +457,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Stopping a server with a full audit disk lost records of served reads](stop-loses-read-records.md)
 - [A crash lost the audit records of answered reads](crash-loses-read-records.md)
 - [One reader evicted the audit records of all others](reader-evicts-audit-records.md)
+- [A full disk stopped the eviction of audit records, and so the audited reads](full-disk-stops-audit-eviction.md)
 - [Audit records named the wrong access key](audit-records-name-wrong-key.md)
 - [One full audit disk made a third of an audited bucket unreadable](full-audit-disk-stops-reads.md)
 - [A key without a grant could try to watch or delete an audited bucket without a record](refusal-without-grant-unrecorded.md)
@@ -565,6 +566,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A client refuses its ordinary load for good after one overload](overload-never-ends.md)
 - [A run failed on a slow link, or at overloaded storage servers](stripe-timeout-ignores-queue.md)
 - [Commands on runs timed out on a link that kept delivering bytes](slow-link-counts-as-no-progress.md)
+- [Slow replies to other calls postponed the timeout of a hung call](slow-replies-hide-hung-call.md)
 - [After an overload of 8 s, a client refuses its normal load for 8 s more](short-overload-recovers-slowly.md) (open)
 - [Each tick of each shard visited every bucket with a retention](idle-ticks-visit-every-bucket.md)
 - [A stripe retried at the same overloaded server](retry-draws-overloaded-disk.md)

@@ -73,11 +73,22 @@ func (e *fairEvictor) startEviction(run *eviction) {
 	e.done = make(chan struct{})
 	go func() {
 		defer close(e.done)
-		e.err = e.countOwners(run)
+		e.err = e.evictExcess(run)
 		if e.err == nil {
-			e.err = run.evictFiles(e.sizesByFile)
+			run.reserve.createFile()
 		}
 	}()
+}
+
+func (e *fairEvictor) evictExcess(run *eviction) error {
+	if run.excessBytes <= 0 {
+		return nil
+	}
+	err := e.countOwners(run)
+	if err != nil {
+		return err
+	}
+	return run.evictFiles(e.sizesByFile)
 }
 
 // waitForEviction reports whether the latest eviction has failed. e may be nil.
@@ -114,9 +125,17 @@ type eviction struct {
 	files     []storedFile
 	// protectedBytes is the sum of the owners' shares.
 	excessBytes, protectedBytes int64
-	// copyPath is an unused path for the records that stay. copyFile is nil until there is one.
-	copyPath string
-	copyFile vfs.File
+	reserve                     evictionReserve
+
+	// unusedPaths are for the copies of the records that stay. A copy gets up to maxCopyBytes, so that the
+	// reserve covers its later eviction.
+	unusedPaths  []string
+	maxCopyBytes int64
+	// copyFile is the latest copy, or nil. copyBytes includes its buffered lines.
+	copyFile  vfs.File
+	copyBytes int64
+	// redundantPaths lists the copies whose records are all still in their source.
+	redundantPaths []string
 }
 
 func (e *eviction) evictFiles(sizesByFile map[storedFile]ownerSizes) (err error) {
@@ -127,31 +146,28 @@ func (e *eviction) evictFiles(sizesByFile map[storedFile]ownerSizes) (err error)
 		}
 	}
 	shareBytes := totals.computeShareBytes(e.protectedBytes)
-	hasOnlyCopy := false
 	for index := 0; (err == nil) && (e.excessBytes > 0) && (index < len(e.files)); index++ {
 		file := e.files[index]
 		err = e.copyProtectedLines(file, totals, shareBytes)
 		if err == nil {
-			hasOnlyCopy = e.copyFile != nil
+			e.redundantPaths = nil
 			e.excessBytes -= file.getUsedBytes()
 			err = ignoreAbsence(e.fs.Remove(file.path))
 		}
 	}
-	if e.copyFile == nil {
-		return err
-	}
-	err = errors.Join(err, e.copyFile.Close())
-	if !hasOnlyCopy {
-		// Each retry on a full disk would leave another partial copy.
-		err = errors.Join(err, e.fs.Remove(e.copyPath))
+	err = errors.Join(err, e.closeCopy())
+	// Each retry on a full disk would leave another partial copy.
+	for _, path := range e.redundantPaths {
+		err = errors.Join(err, e.fs.Remove(path))
 	}
 	return err
 }
 
-// copyProtectedLines makes the lines of file durable in copyFile, except those whose owners exceed shareBytes.
+// copyProtectedLines makes the lines of file durable in the copies, except those whose owners exceed shareBytes.
 // It subtracts the latter from totals.
 func (e *eviction) copyProtectedLines(file storedFile, totals ownerSizes, shareBytes int64) error {
 	writer := bufio.NewWriterSize(e, maxWriteBytes)
+	var copyErr error
 	err := e.visitLines(file, func(owner, line []byte) {
 		total := totals[string(owner)]
 		if (total != nil) && (*total > shareBytes) {
@@ -159,23 +175,57 @@ func (e *eviction) copyProtectedLines(file storedFile, totals ownerSizes, shareB
 			return
 		}
 		e.excessBytes += int64(len(line))
-		_, _ = writer.Write(line) // Flush returns the error.
+		if copyErr == nil {
+			copyErr = e.copyLine(writer, line)
+		}
 	})
-	err = errors.Join(err, writer.Flush())
+	err = errors.Join(err, copyErr)
+	if err != nil {
+		return err
+	}
+	return e.syncCopy(writer)
+}
+
+func (e *eviction) copyLine(writer *bufio.Writer, line []byte) error {
+	isCopyFull := (e.copyBytes > 0) && (e.copyBytes+int64(len(line)) > e.maxCopyBytes)
+	if isCopyFull && (len(e.unusedPaths) > 1) {
+		err := errors.Join(e.syncCopy(writer), e.closeCopy())
+		if err != nil {
+			return err
+		}
+	}
+	e.copyBytes += int64(len(line))
+	_, err := writer.Write(line)
+	return err
+}
+
+func (e *eviction) syncCopy(writer *bufio.Writer) error {
+	err := writer.Flush()
 	if (err != nil) || (e.copyFile == nil) {
 		return err
 	}
 	return errors.Join(e.copyFile.SyncData(), filesystem.SyncDirectory(e.fs, e.directory))
 }
 
+func (e *eviction) closeCopy() error {
+	file := e.copyFile
+	e.copyFile, e.copyBytes = nil, 0
+	if file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
 // Write appends to copyFile, which it creates first.
 func (e *eviction) Write(lines []byte) (int, error) {
 	if e.copyFile == nil {
-		file, err := e.fs.Create(e.copyPath, vfs.WriteCategoryUnspecified)
+		file, err := e.fs.Create(e.unusedPaths[0], vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return 0, err
 		}
 		e.copyFile = file
+		e.redundantPaths = append(e.redundantPaths, e.unusedPaths[0])
+		e.unusedPaths = e.unusedPaths[1:]
 	}
 	return e.copyFile.Write(lines)
 }

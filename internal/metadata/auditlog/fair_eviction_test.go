@@ -1,12 +1,14 @@
 package auditlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -100,5 +102,66 @@ func TestFailingEvictionRefusesReadsAndLosesNoRecord(t *testing.T) {
 		require.NoError(f, f.recordOwnerReads("guest", 1, 3000))
 		f.requireReadsWithinLimit()
 		require.Equal(f, 1, f.countOwnerReads("analyst/1/"))
+	})
+}
+
+const quietReadCount = 3
+
+// fillDisk leaves no free byte, as another program would.
+func (f *fixture) fillDisk() {
+	synctest.Wait()
+	usage, err := f.fs.GetDiskUsage("/audit")
+	require.NoError(f, err)
+	f.fs.SetCapacity(int64(usage.UsedBytes))
+	f.allowsIncompleteLines = true
+}
+
+// recordMixedReads leaves records of quiet owners in each file, so that no file can be removed without a copy.
+// Each round has an owner of its own.
+func (f *fixture) recordMixedReads(firstRound, endRound int) {
+	for round := firstRound; round < endRound; round++ {
+		quietErr := f.recordOwnerReads(fmt.Sprint("analyst", round), 1, quietReadCount)
+		require.NoError(f, errors.Join(quietErr, f.recordOwnerReads("guest", 1, 50)), "round %d", round)
+	}
+}
+
+// The disk fills at each stage of a turnover. The quiet owners' records soon exceed one file.
+func TestEvictionOnFullDiskRefusesNoReadAndKeepsTheShares(t *testing.T) {
+	const restartRound, endRound = 50, 80
+	for _, fullRound := range []int{14, 17, 18, 19, 20, 21, 22, 45} {
+		runWithLog(t, func(f *fixture) {
+			f.recordMixedReads(0, fullRound)
+			f.fillDisk()
+			f.recordMixedReads(fullRound, restartRound)
+			f.log.Close()
+			f.openLog()
+			f.recordMixedReads(restartRound, endRound)
+			synctest.Wait()
+			f.fs = f.fs.CrashClone()
+			isOther := func(key string) bool { return !strings.HasPrefix(key, "analyst") }
+			keys := slices.DeleteFunc(f.readKeys(Reads), isOther)
+			slices.Sort(keys)
+			require.Len(f, slices.Compact(keys), endRound*quietReadCount)
+		})
+	}
+}
+
+func TestFullDiskKeepsHalfOfTheStream(t *testing.T) {
+	runWithLog(t, func(f *fixture) {
+		f.recordMixedReads(0, 30)
+		for range 2 * filesPerStream {
+			f.fillDisk()
+			_ = f.recordOwnerReads("guest", 1, 10) // The last ones are refused.
+			time.Sleep(2 * retryInterval)
+		}
+		synctest.Wait()
+		require.True(f, f.log.IsRefusingReads())
+		require.Greater(f, len(f.readKeys(Reads)), 450)
+
+		f.fs.SetCapacity(2 * testStreamBytes)
+		time.Sleep(2 * retryInterval)
+		f.recordMixedReads(30, 60)
+		f.fillDisk()
+		f.recordMixedReads(60, 70)
 	})
 }

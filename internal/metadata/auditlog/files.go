@@ -48,7 +48,7 @@ func (s *fileSeries) formatPath(fileNumber int64) string {
 
 // writeLines appends whole lines to one file.
 func (s *fileSeries) writeLines(lines []byte) error {
-	if (s.file == nil) || (s.fileBytes+int64(len(lines)) > s.maxBytes/filesPerStream) {
+	if (s.file == nil) || (s.fileBytes+int64(len(lines)) > s.getMaxFileBytes()) {
 		err := s.rotateFile()
 		if err != nil {
 			return err
@@ -87,13 +87,7 @@ func (s *fileSeries) rotateFile() error {
 		return err
 	}
 	s.closeFile()
-	hasFailedEviction := s.evictor.waitForEviction()
-	fileNumbers, err := s.listFileNumbers()
-	if err != nil {
-		return err
-	}
-	s.fileNumber = max(time.Now().UnixMilli(), slices.Max(append(fileNumbers, s.fileNumber))+1)
-	err = s.evictRecords(fileNumbers, hasFailedEviction)
+	err = s.evictRecords()
 	if err != nil {
 		return err
 	}
@@ -136,11 +130,14 @@ type storedFile struct {
 // getUsedBytes returns the space that the file counts for.
 func (f storedFile) getUsedBytes() int64 { return max(f.sizeBytes, minFileBytes) }
 
-// evictRecords leaves space for one more full file, or has the evictor do so in the background. It also removes the
-// empty files of failed writes, which would otherwise evict records while the disk is full.
-func (s *fileSeries) evictRecords(fileNumbers []int64, hasFailedEviction bool) error {
-	var files []storedFile
-	excessBytes := s.maxBytes/filesPerStream - s.maxBytes
+// listStoredFiles also removes the empty files of failed writes, which would otherwise evict records while the disk
+// is full. It raises fileNumber above that of every file.
+func (s *fileSeries) listStoredFiles() (files []storedFile, usedBytes int64, _ error) {
+	fileNumbers, err := s.listFileNumbers()
+	if err != nil {
+		return nil, 0, err
+	}
+	s.fileNumber = max(time.Now().UnixMilli(), slices.Max(append(fileNumbers, s.fileNumber))+1)
 	for _, fileNumber := range fileNumbers {
 		path := s.formatPath(fileNumber)
 		info, err := s.fs.Stat(path)
@@ -148,19 +145,43 @@ func (s *fileSeries) evictRecords(fileNumbers []int64, hasFailedEviction bool) e
 			err = s.fs.Remove(path)
 		} else if err == nil {
 			files = append(files, storedFile{path: path, sizeBytes: info.Size()})
-			excessBytes += files[len(files)-1].getUsedBytes()
+			usedBytes += files[len(files)-1].getUsedBytes()
 		}
 		if ignoreAbsence(err) != nil {
-			return err
+			return nil, 0, err
 		}
 	}
-	if (s.evictor != nil) && (excessBytes > 0) {
-		run := &eviction{
-			fs: s.fs, directory: s.directory, files: files, excessBytes: excessBytes,
-			protectedBytes: s.maxBytes / 2, copyPath: s.formatPath(s.fileNumber),
-		}
+	return files, usedBytes, nil
+}
+
+func (s *fileSeries) getMaxFileBytes() int64 { return s.maxBytes / filesPerStream }
+
+func (s *fileSeries) getProtectedBytes() int64 { return s.maxBytes / 2 }
+
+// newEviction takes the file numbers for its copies.
+func (s *fileSeries) newEviction(files []storedFile, excessBytes int64) *eviction {
+	run := &eviction{
+		fs: s.fs, directory: s.directory, files: files, excessBytes: excessBytes, protectedBytes: s.getProtectedBytes(),
+		reserve: s.getReserve(), maxCopyBytes: s.getMaxFileBytes(),
+	}
+	for range filesPerStream {
+		run.unusedPaths = append(run.unusedPaths, s.formatPath(s.fileNumber))
 		s.fileNumber++
-		s.evictor.startEviction(run)
+	}
+	return run
+}
+
+// evictRecords leaves space for one more full file, or has the evictor do so in the background.
+func (s *fileSeries) evictRecords() error {
+	hasFailedEviction := s.evictor.waitForEviction()
+	files, usedBytes, err := s.listStoredFiles()
+	if err != nil {
+		return err
+	}
+	excessBytes := usedBytes + s.getMaxFileBytes() - s.maxBytes
+	// Without an excess, the evictor only creates the reserve.
+	if (s.evictor != nil) && (usedBytes > s.getProtectedBytes()) {
+		s.evictor.startEviction(s.newEviction(files, excessBytes))
 		// A repeated failure fails the write, or the files would grow without a bound.
 		if hasFailedEviction && s.evictor.waitForEviction() {
 			return s.evictor.err

@@ -241,6 +241,12 @@ func (w *streamWriter) flushQueue(ctx context.Context) {
 func (w *streamWriter) tryWrite(records []*Record) error {
 	w.files.createdPaths = nil
 	err := w.writeRecords(records)
+	if filesystem.IsFull(err) {
+		hasFreedSpace := w.files.evictOnFullDisk()
+		if hasFreedSpace {
+			err = w.writeRecords(records)
+		}
+	}
 	if err != nil {
 		// The file may end within a line.
 		w.files.closeFile()

@@ -25,6 +25,8 @@ type fixture struct {
 	*testing.T
 	fs  *filesystem.Memory
 	log *Log
+	// allowsIncompleteLines lets readKeys skip the end of a file whose write has failed.
+	allowsIncompleteLines bool
 }
 
 func runWithLog(t *testing.T, test func(*fixture)) {
@@ -71,6 +73,9 @@ func (f *fixture) readKeys(stream Stream) (keys []string) {
 		require.NoError(f, err)
 		require.NoError(f, file.Close())
 		for encoded := range strings.Lines(string(contents)) {
+			if !strings.HasSuffix(encoded, "\n") && f.allowsIncompleteLines {
+				continue
+			}
 			var record Record
 			require.NoError(f, json.Unmarshal([]byte(encoded), &record))
 			keys = append(keys, record.Key)
