@@ -28,10 +28,7 @@ type directoryHandle struct {
 func (s *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	directory := s.nodes.getEntry(in.NodeId)
 	if isOuterDirectory(directory) {
-		hasNewTime := s.times.addHandle(directory.ID, in.Pid)
-		if hasNewTime {
-			s.invalidateAttributes(in.NodeId)
-		}
+		s.times.addHandle(directory.ID, in.Pid)
 	}
 	out.Fh = s.directories.addHandle(&directoryHandle{directory: directory, threadID: in.Pid})
 	return fuse.OK

@@ -5,162 +5,266 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/curlew-genomics/cpstore/internal/mount/namespace"
 )
 
 const (
 	// directoryTimeAge bounds the age of a confirming listing, and also the kernel's cache of the time.
 	directoryTimeAge = 100 * time.Millisecond
-	// The kernel's permission checks look like stat, so the confirmations of a mount share a budget. A listing costs
-	// listingBaseCost, and 1 for each entry, which may take a lookup.
-	listingBaseCost      = 50
-	listingCostPerSecond = 10
-	listingCostBurst     = 2000
 	// confirmationTimeout lets stat answer during an outage.
-	confirmationTimeout     = time.Second
+	confirmationTimeout = time.Second
+	// A GETATTR without a LOOKUP in its directory within pathWalkInterval is a stat, and no permission check.
+	pathWalkInterval = 50 * time.Millisecond
+	// maxUnlistedEntryCount bounds the directories that are confirmed although no program has listed them.
+	maxUnlistedEntryCount   = 1000
 	maxDirectoryRecordCount = 100_000
 	// coarseClockLag bounds how far the times of local files are behind the clock.
 	coarseClockLag = 10 * time.Millisecond
+	// A listing costs listingBaseCost, and 1 for each entry, which may take a lookup.
+	listingBaseCost = 50
 )
 
-// directoryTimeTable gives times to the directories outside of runs, for which the store has none. A time is never
-// before a change of the entries that is older than directoryTimeAge: it has that age, unless a listing confirms
-// the entries of an earlier time.
-// Only a thread with an open handle keeps an unconfirmed time, since tar fails if that changes during its visit.
-type directoryTimeTable struct {
-	mutex   sync.Mutex
-	records map[namespace.ID]*directoryRecord
-	budget  *rate.Limiter
+// The kernel's permission checks look like stat, so confirmations have budgets. That of the mount has the rate of
+// several directories, so that the first element of a path cannot use it up.
+var (
+	directoryListingRate = listingRate{costPerSecond: 10, burstCost: 2000}
+	mountListingRate     = listingRate{costPerSecond: 40, burstCost: 4000}
+)
+
+type listingRate struct{ costPerSecond, burstCost int }
+
+func (r listingRate) convertCost(cost int) time.Duration {
+	return time.Duration(cost) * time.Second / time.Duration(r.costPerSecond)
 }
 
-// directoryRecord exists from the open of a directory until its time is no longer known.
+// listingBudget is a token bucket that permits a debt, so that no directory is too large for it. It starts full.
+type listingBudget struct{ refilledAt time.Time }
+
+// hasTokens leaves half of the burst to the calls without keepsReserve.
+func (b *listingBudget) hasTokens(rate listingRate, keepsReserve bool) bool {
+	maxDebt := rate.convertCost(rate.burstCost)
+	if keepsReserve {
+		maxDebt /= 2
+	}
+	return time.Until(b.refilledAt) < maxDebt
+}
+
+func (b *listingBudget) addCost(rate listingRate, cost int) {
+	b.refilledAt = time.Now().Add(max(time.Until(b.refilledAt), 0) + rate.convertCost(cost))
+}
+
+// directoryTimeTable gives times to the directories outside of runs, for which the store has none.
+//
+// Invariant: the time of a record advances only when a listing shows a change of the entries. The budgets decide
+// only how soon a change is found.
+type directoryTimeTable struct {
+	// list must call recordListing. countKeys is namespace.Namespace.CountKeys.
+	list      func(directory *namespace.Entry) (namespace.Listing, error)
+	countKeys func(directory namespace.Entry, limit int) (int, error)
+
+	mutex   sync.Mutex
+	records map[namespace.ID]*directoryRecord
+	budget  listingBudget
+}
+
 type directoryRecord struct {
 	changedAt time.Time
 	// fingerprint and entryCount describe the listing that began at listedAt, which is zero before the first.
 	fingerprint uint64
 	entryCount  int
 	listedAt    time.Time
-	// handleCounts is keyed by the ID of the opening thread, and holds no zero.
-	handleCounts map[uint32]int
-	// confirmation is nil or in flight. It was started at confirmationStartTime.
-	confirmation          *pendingCall[struct{}]
-	confirmationStartTime time.Time
+	// lookedUpAt is the arrival of the latest LOOKUP in the directory.
+	lookedUpAt time.Time
+	// visits is keyed by the ID of the opening thread.
+	visits map[uint32]*directoryVisit
+	budget listingBudget
+	// confirmation is nil or in flight. A GETATTR waits for it until confirmationDeadline.
+	confirmation         *pendingCall[struct{}]
+	confirmationDeadline time.Time
 }
 
-func newDirectoryTimeTable() *directoryTimeTable {
-	return &directoryTimeTable{
-		records: map[namespace.ID]*directoryRecord{}, budget: rate.NewLimiter(listingCostPerSecond, listingCostBurst),
-	}
+// isBusy reports whether a GETATTR is probably one of many permission checks. Those neither wait for a confirmation,
+// nor use up the budgets of a later stat.
+func (r *directoryRecord) isBusy() bool { return time.Since(r.lookedUpAt) < directoryTimeAge }
+
+// directoryVisit lasts while a thread has a handle of the directory. tar fails if the time changes meanwhile,
+// so the thread does not see a change that may precede its open.
+type directoryVisit struct {
+	handleCount int
+	// isListed is set by the first listing after the open. If that has found a change, heldTime is the earlier time,
+	// until the next change.
+	isListed bool
+	heldTime time.Time
 }
 
 func isOuterDirectory(entry *namespace.Entry) bool {
 	return entry.Mode.IsDir() && !entry.BelongsToRun()
 }
 
-// addHandle reports whether the directory has got a new time.
-func (t *directoryTimeTable) addHandle(id namespace.ID, threadID uint32) (isNew bool) {
+// findOrAddRecord requires the mutex.
+func (t *directoryTimeTable) findOrAddRecord(id namespace.ID) *directoryRecord {
+	if t.records[id] != nil {
+		return t.records[id]
+	}
+	if len(t.records) >= maxDirectoryRecordCount {
+		maps.DeleteFunc(t.records, func(_ namespace.ID, r *directoryRecord) bool { return len(r.visits) == 0 })
+	}
+	// With the present, Snakemake could find its inputs newer than its outputs.
+	t.records[id] = &directoryRecord{changedAt: time.Now().Add(-directoryTimeAge)}
+	return t.records[id]
+}
+
+func (t *directoryTimeTable) addHandle(id namespace.ID, threadID uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isNew = t.records[id] == nil
-	if isNew {
-		if len(t.records) >= maxDirectoryRecordCount {
-			maps.DeleteFunc(t.records, func(_ namespace.ID, r *directoryRecord) bool {
-				return len(r.handleCounts) == 0
-			})
-		}
-		t.records[id] = &directoryRecord{changedAt: time.Now().Add(-coarseClockLag), handleCounts: map[uint32]int{}}
+	record := t.findOrAddRecord(id)
+	if record.visits == nil {
+		record.visits = map[uint32]*directoryVisit{}
 	}
-	t.records[id].handleCounts[threadID]++
-	return isNew
+	if record.visits[threadID] == nil {
+		record.visits[threadID] = &directoryVisit{}
+	}
+	record.visits[threadID].handleCount++
 }
 
 func (t *directoryTimeTable) removeHandle(id namespace.ID, threadID uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	record := t.records[id]
-	record.handleCounts[threadID]--
-	if record.handleCounts[threadID] == 0 {
-		delete(record.handleCounts, threadID)
+	visits := t.records[id].visits
+	visits[threadID].handleCount--
+	if visits[threadID].handleCount == 0 {
+		delete(visits, threadID)
 	}
-	if (len(record.handleCounts) == 0) && record.listedAt.IsZero() {
-		delete(t.records, id)
-	}
+}
+
+func (t *directoryTimeTable) recordLookup(parentID namespace.ID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.findOrAddRecord(parentID).lookedUpAt = time.Now()
 }
 
 func (t *directoryTimeTable) recordListing(id namespace.ID, listing namespace.Listing, startTime time.Time) {
 	// An inode number is a hash of the path and the version.
 	var fingerprint uint64
+	var lastCommitTime time.Time
 	for _, entry := range listing.RunEntries.IterateFrom(0) {
 		fingerprint += entry.ComputeInodeNumber()
 	}
 	for _, entry := range listing.OtherEntries {
 		fingerprint += entry.ComputeInodeNumber()
+		if !isOuterDirectory(&entry) && entry.ModifiedAt.After(lastCommitTime) {
+			lastCommitTime = entry.ModifiedAt
+		}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	record := t.records[id]
-	if record == nil {
+	record := t.findOrAddRecord(id)
+	if startTime.Before(record.listedAt) {
 		return
 	}
 	isChanged := fingerprint != record.fingerprint
 	if record.listedAt.IsZero() {
-		isChanged = startTime.Sub(record.changedAt) > directoryTimeAge
+		isChanged = lastCommitTime.After(record.changedAt)
+	}
+	for _, visit := range record.visits {
+		switch {
+		case isChanged && visit.isListed:
+			visit.heldTime = time.Time{}
+		case isChanged:
+			visit.heldTime = record.changedAt
+		}
+		visit.isListed = true
 	}
 	if isChanged {
-		record.changedAt = time.Now()
+		// A target that is built from this listing must not be older.
+		record.changedAt = time.Now().Add(-coarseClockLag)
 	}
 	record.fingerprint, record.listedAt = fingerprint, startTime
 	record.entryCount = listing.RunEntries.CountIndexes() + len(listing.OtherEntries)
 }
 
-// isKnownSince reports whether changedAt covers each change before minTime.
-func (r *directoryRecord) isKnownSince(minTime time.Time) bool {
-	return !r.listedAt.Before(minTime) || !r.changedAt.Before(minTime)
-}
-
-// getTime may call list, which must call recordListing. Without isShared, the result is only for the given thread.
-func (t *directoryTimeTable) getTime(id namespace.ID, threadID uint32, list func() error) (_ time.Time, isShared bool) {
+// getTime answers a GETATTR. Without isShared, the kernel must not give the result to another thread.
+func (t *directoryTimeTable) getTime(directory *namespace.Entry, threadID uint32) (_ time.Time, isShared bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// Later changes need not be covered yet. With the present, Snakemake would find its inputs newer than its outputs.
-	minTime := time.Now().Add(-directoryTimeAge)
-	record := t.records[id]
-	if record == nil {
-		return minTime, true
-	}
-	if !record.isKnownSince(minTime) {
-		t.confirmEntries(record, list)
-	}
+	record, requestTime := t.findOrAddRecord(directory.ID), time.Now()
 	switch {
-	case record.isKnownSince(minTime):
-		return record.changedAt, true
-	case record.handleCounts[threadID] > 0:
-		return record.changedAt, false
-	case (len(record.handleCounts) == 0) && (t.records[id] == record):
-		delete(t.records, id)
+	case record.listedAt.IsZero():
+		// Paths through the directory cause no listing, so a job that names its run sends no further request.
+		time.AfterFunc(pathWalkInterval, func() { t.listAfterStat(directory, record, requestTime) })
+	case requestTime.Sub(record.listedAt) > directoryTimeAge:
+		t.startConfirmation(record, func() { _, _ = t.list(directory) })
+		t.waitForConfirmation(record)
 	}
-	return minTime, len(record.handleCounts) == 0
+	isShared = true
+	for visitorID, visit := range record.visits {
+		if !visit.heldTime.IsZero() && (visitorID == threadID) {
+			return visit.heldTime, false
+		}
+		isShared = isShared && visit.heldTime.IsZero()
+	}
+	return record.changedAt, isShared
 }
 
-// confirmEntries requires the mutex, and releases it while it waits.
-func (t *directoryTimeTable) confirmEntries(record *directoryRecord, list func() error) {
-	if record.confirmation == nil {
-		isAllowed := t.budget.AllowN(time.Now(), listingBaseCost+record.entryCount)
-		if !isAllowed {
-			return
-		}
-		record.confirmationStartTime = time.Now()
-		record.confirmation = startCall(func() (struct{}, error) {
-			err := list()
-			t.mutex.Lock()
-			defer t.mutex.Unlock()
-			record.confirmation = nil
-			return struct{}{}, err
-		})
+// listAfterStat takes the first listing of a directory, unless the GETATTR at requestTime was part of a path walk.
+func (t *directoryTimeTable) listAfterStat(directory *namespace.Entry, record *directoryRecord, requestTime time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isPathWalk := requestTime.Sub(record.lookedUpAt) < pathWalkInterval
+	if isPathWalk || !record.listedAt.IsZero() || (len(record.visits) > 0) {
+		return
 	}
-	done, deadline := record.confirmation.done, record.confirmationStartTime.Add(confirmationTimeout)
+	t.startConfirmation(record, func() {
+		keyCount, err := t.countKeys(*directory, maxUnlistedEntryCount)
+		t.mutex.Lock()
+		isAllowed := (err == nil) && t.spendBudgets(record, keyCount) && (keyCount < maxUnlistedEntryCount)
+		t.mutex.Unlock()
+		if isAllowed {
+			_, _ = t.list(directory)
+		}
+	})
+}
+
+// spendBudgets requires the mutex, and reports whether the budgets permit a listing.
+func (t *directoryTimeTable) spendBudgets(record *directoryRecord, entryCount int) bool {
+	isBusy := record.isBusy()
+	if !record.budget.hasTokens(directoryListingRate, isBusy) || !t.budget.hasTokens(mountListingRate, isBusy) {
+		return false
+	}
+	cost := listingBaseCost + entryCount
+	record.budget.addCost(directoryListingRate, cost)
+	// The debt of a large directory must not delay the others.
+	t.budget.addCost(mountListingRate, min(cost, directoryListingRate.burstCost))
+	return true
+}
+
+// startConfirmation requires the mutex. After a failure of list, the record keeps its time.
+func (t *directoryTimeTable) startConfirmation(record *directoryRecord, list func()) {
+	if record.confirmation != nil {
+		return
+	}
+	isAllowed := t.spendBudgets(record, record.entryCount)
+	if !isAllowed {
+		return
+	}
+	if !record.isBusy() {
+		record.confirmationDeadline = time.Now().Add(confirmationTimeout)
+	}
+	record.confirmation = startCall(func() (struct{}, error) {
+		list()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		record.confirmation = nil
+		return struct{}{}, nil
+	})
+}
+
+// waitForConfirmation requires the mutex, and releases it while it waits.
+func (t *directoryTimeTable) waitForConfirmation(record *directoryRecord) {
+	if record.confirmation == nil {
+		return
+	}
+	done, deadline := record.confirmation.done, record.confirmationDeadline
 	t.mutex.Unlock()
 	defer t.mutex.Lock()
 	select {

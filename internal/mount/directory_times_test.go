@@ -1,13 +1,16 @@
 package mount
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/mount/namespace"
 )
 
 // getRootTime first waits for the guaranteed delay.
@@ -41,33 +44,122 @@ func TestDirectoryTimeFollowsItsEntries(t *testing.T) {
 	})
 }
 
-func TestUnconfirmedDirectoryHasThePresentTime(t *testing.T) {
-	runInCluster(t, func(f *fixture) {
-		requirePresentTime := func() {
-			require.WithinDuration(t, f.getRootTime(firstThreadID), time.Now().Add(-directoryTimeAge), 0)
-		}
-		requirePresentTime()
+// walkRoot sends the requests of absolute paths through the root for duration.
+func (f *fixture) walkRoot(name string, duration time.Duration) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(directoryTimeAge / 2) {
+		_, status := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID+1)
+		require.Equal(f, fuse.OK, status)
+		f.requireLookup(fuse.FUSE_ROOT_ID, name)
+	}
+}
 
-		f.listNames(fuse.FUSE_ROOT_ID)
-		handleID := f.openDirectory(fuse.FUSE_ROOT_ID)
-		openedTime := f.getRootTime(0)
-		for range 2 * listingCostBurst / listingBaseCost {
-			require.Equal(t, openedTime, f.getRootTime(0))
+// countListings returns the counter of the listings that no program has requested.
+func (f *fixture) countListings() *atomic.Int32 {
+	var listingCount atomic.Int32
+	f.times.list = func(directory *namespace.Entry) (namespace.Listing, error) {
+		listingCount.Add(1)
+		return f.listDirectory(directory)
+	}
+	return &listingCount
+}
+
+// burstListingCount confirmations use up the budget of a directory.
+var burstListingCount = directoryListingRate.burstCost / listingBaseCost
+
+func TestUnchangedDirectoryKeepsItsTime(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.publishRun("42")
+		time.Sleep(time.Second)
+		firstTime := f.getRootTime(firstThreadID)
+		for range 2 * burstListingCount {
+			require.Equal(t, firstTime, f.getRootTime(firstThreadID))
 		}
-		f.times.budget.SetBurst(0)
-		requirePresentTime()
-		f.ReleaseDir(&fuse.ReleaseIn{Fh: handleID})
-		requirePresentTime()
-		require.Empty(t, f.times.records, "path walks must cause no further listing")
+		f.listNames(fuse.FUSE_ROOT_ID)
+		require.Equal(t, firstTime, f.getRootTime(firstThreadID))
+		f.walkRoot("42", 2*time.Second)
+		require.Equal(t, firstTime, f.getRootTime(firstThreadID))
+	})
+}
+
+func TestDirectoryTimeFollowsARemovalWithoutAListing(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.publishRun("41")
+		firstTime := f.getRootTime(firstThreadID)
+		time.Sleep(directoryTimeAge)
+		_, err := f.store.DeletePrefix(f.Context(), testBucket, "41", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		require.True(t, f.getRootTime(firstThreadID).After(firstTime))
+	})
+}
+
+func TestPathWalksCauseNoFirstListing(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		listingCount := f.countListings()
+		f.publishRun("41")
+		f.walkRoot("41", time.Second)
+		time.Sleep(time.Second)
+		f.walkRoot("41", time.Second)
+		require.Zero(t, listingCount.Load())
+
+		f.publishRun("42")
+		commitTime := time.Now()
+		time.Sleep(directoryTimeAge)
+		f.listNames(fuse.FUSE_ROOT_ID)
+		require.True(t, f.getRootTime(firstThreadID).After(commitTime))
+	})
+}
+
+func TestPathWalksLeaveBudgetForAStat(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		listingCount := f.countListings()
+		f.publishRun("41")
+		f.listNames(fuse.FUSE_ROOT_ID)
+		f.walkRoot("41", 10*time.Second)
+		require.LessOrEqual(t, int(listingCount.Load()), burstListingCount/2+3)
+		buildTime := time.Now()
+		time.Sleep(directoryTimeAge)
+		f.publishRun("42")
+		require.True(t, f.getRootTime(firstThreadID).After(buildTime))
+	})
+}
+
+func TestLargeDirectoryIsConfirmedAfterItsDebt(t *testing.T) {
+	var budget listingBudget
+	synctest.Test(t, func(t *testing.T) {
+		budget.addCost(directoryListingRate, 2*directoryListingRate.burstCost)
+		require.False(t, budget.hasTokens(directoryListingRate, false))
+		time.Sleep(directoryListingRate.convertCost(directoryListingRate.burstCost + 1))
+		require.True(t, budget.hasTokens(directoryListingRate, false))
+	})
+}
+
+// tar fails if the time of a directory changes between its open and the end of its visit.
+func TestVisitKeepsItsTimeAfterAnEarlierChange(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.listNames(fuse.FUSE_ROOT_ID)
+		f.times.budget.addCost(mountListingRate, 2*mountListingRate.burstCost)
+		f.putObject("first")
+		f.openDirectory(fuse.FUSE_ROOT_ID)
+		openedTime := f.getRootTime(0)
+		f.listNames(fuse.FUSE_ROOT_ID)
+		require.Equal(t, openedTime, f.getRootTime(0))
+		attributes, _ := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
+		require.True(t, attributes.ModTime().After(openedTime))
+		require.Zero(t, attributes.Timeout(), "the kernel would give this time to the visiting thread")
+
+		f.putObject("second")
+		f.listNames(fuse.FUSE_ROOT_ID)
+		require.True(t, f.getRootTime(0).After(attributes.ModTime()))
 	})
 }
 
 func TestDirectoryTimeIsAnsweredInAnOutage(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.listNames(fuse.FUSE_ROOT_ID)
+		firstTime := f.getRootTime(0)
 		f.startOutage()
 		requestTime := time.Now().Add(2 * directoryTimeAge)
-		require.WithinDuration(t, requestTime.Add(-directoryTimeAge), f.getRootTime(0), 0)
+		require.Equal(t, firstTime, f.getRootTime(0))
 		require.Equal(t, confirmationTimeout, time.Since(requestTime))
 	})
 }

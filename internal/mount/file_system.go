@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,6 +40,8 @@ type fileSystem struct {
 	times       *directoryTimeTable
 	deferrals   *deferralTable
 	failedReads failedReadTable
+	// isStarting is set during fuse.Server.WaitMount, whose path walk looks like a stat of the root.
+	isStarting atomic.Bool
 	// keepsFailedNames means that the kernel keeps a name whose revalidation has failed with EIO.
 	keepsFailedNames bool
 	// invalidateAttributes makes the kernel send a GETATTR before its next use of a node.
@@ -46,11 +49,15 @@ type fileSystem struct {
 }
 
 func newFileSystem(names *namespace.Namespace, logger *slog.Logger) *fileSystem {
-	return &fileSystem{
+	s := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), names: names, logger: logger,
 		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, nodes: newNodeTable(names.GetRoot()),
-		times: newDirectoryTimeTable(), deferrals: newDeferralTable(),
+		deferrals: newDeferralTable(),
 	}
+	s.times = &directoryTimeTable{
+		list: s.listDirectory, countKeys: names.CountKeys, records: map[namespace.ID]*directoryRecord{},
+	}
+	return s
 }
 
 // convertError logs the errors that the status does not explain.
@@ -127,12 +134,12 @@ func (s *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 	}
 	entry, timeout := s.nodes.getEntry(in.NodeId), permanentTimeout
 	out.Attr = s.convertAttributes(entry)
-	if isOuterDirectory(entry) {
+	switch {
+	case s.isStarting.Load():
+		timeout = 0
+	case isOuterDirectory(entry):
 		startTime := time.Now()
-		modifiedAt, isShared := s.times.getTime(entry.ID, in.Pid, func() error {
-			_, err := s.listDirectory(entry)
-			return err
-		})
+		modifiedAt, isShared := s.times.getTime(entry, in.Pid)
 		// tar compares the change time from before the open, so that stays constant.
 		out.SetTimes(&modifiedAt, &modifiedAt, nil)
 		timeout = 0

@@ -79,15 +79,15 @@ func TestKnownIssueThreadsOfAnotherPIDNamespaceWaitInTurn(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUnchangedDirectoryGetsANewTime(t *testing.T) {
+func TestKnownIssueBusyDirectoryGetsItsNewTimeLate(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
+		f.publishRun("41")
+		f.listNames(fuse.FUSE_ROOT_ID)
+		f.walkRoot("41", 6*time.Second)
+		buildTime := time.Now()
 		f.publishRun("42")
-		isChanged := false
-		for range 2 * listingCostBurst / listingBaseCost {
-			f.listNames(fuse.FUSE_ROOT_ID)
-			buildTime := time.Now()
-			isChanged = isChanged || f.getRootTime(firstThreadID).After(buildTime)
-		}
-		testutil.RequireKnownIssue(t, isChanged, "the directory is newer than a target that was built from it")
+		f.walkRoot("41", 3*directoryTimeAge)
+		attributes, _ := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
+		testutil.RequireKnownIssue(t, attributes.ModTime().Before(buildTime), "the directory's time hides a new run")
 	})
 }

@@ -40,6 +40,9 @@ func (s *fileSystem) recordWalk(threadID uint32, status fuse.Status, retryTimeou
 
 func (s *fileSystem) lookUpName(in *fuse.InHeader, name string, out *fuse.EntryOut, mayDefer bool) fuse.Status {
 	parent := s.nodes.getEntry(in.NodeId)
+	if isOuterDirectory(parent) {
+		s.times.recordLookup(parent.ID)
+	}
 	startTime := time.Now()
 	lookup := &deferredLookup{startCall(func() (namespace.Entry, error) { return s.names.LookUp(*parent, name) }), name}
 	// The kernel revalidates a cached name concurrently, and ESTALE would remove that.

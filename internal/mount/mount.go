@@ -61,6 +61,7 @@ func Serve(ctx context.Context, objects *objectio.Client, options Options) error
 		system.cache = newDiskCache(cache, objects.GetLogger())
 		defer system.cache.close()
 	}
+	system.isStarting.Store(true)
 	server, err := fuse.NewServer(system, directory, newMountOptions(options, objects.GetLogger()))
 	if err != nil {
 		return fmt.Errorf("mount %q, which needs /dev/fuse and either root or fusermount3: %w", directory, err)
@@ -75,6 +76,7 @@ func Serve(ctx context.Context, objects *objectio.Client, options Options) error
 		return errors.Join(err, server.Unmount())
 	}
 	err = server.WaitMount()
+	system.isStarting.Store(false)
 	if err == nil {
 		err = options.OnReady()
 	}

@@ -15,6 +15,6 @@ Only a directory that a program has opened is confirmed, and only until a confir
 
 **Cost.** Each lookup of such a directory is followed by a local GETATTR. After a listing, up to 40 confirmations delay the paths through that directory, by at most 1 s each.
 
-**Tests.** `TestDirectoryTimeFollowsItsEntries`, `TestUnconfirmedDirectoryHasThePresentTime`, `TestDirectoryTimeIsAnsweredInAnOutage`.
+**Tests.** `TestDirectoryTimeFollowsItsEntries`, `TestDirectoryTimeIsAnsweredInAnOutage`.
 
-**Review.** A reviewer, a model, has read this, and [moved the present back by 0.1 s](mount-review-of-times-and-costs.md). find, du, rsync, git, `os.walk`, and tar 1.34 and 1.35 work. make can remake an included makefile without end, which is a known issue.
+**Review.** A reviewer, a model, has read this, and [moved the present back by 0.1 s](mount-review-of-times-and-costs.md). find, du, rsync, git, `os.walk`, and tar 1.34 and 1.35 work. make could remake an included makefile without end, so the present time [was later removed](mount-unchanged-directory-got-new-time.md).

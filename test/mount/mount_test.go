@@ -30,6 +30,7 @@ func TestMount(t *testing.T) {
 	tests := map[string]func(*fixture){
 		"entries":       testRunKeepsItsEntries,
 		"nested-run":    testJobStaysInItsNestedRun,
+		"make":          testMakeFollowsADirectory,
 		"versions":      testOpenFileKeepsItsVersion,
 		"shared-cache":  testJobsFetchAFileOnce,
 		"read-ahead":    testFetchedFileNeedsNoRead,
@@ -148,6 +149,40 @@ func testOpenFileKeepsItsVersion(f *fixture) {
 	actual, err := io.ReadAll(oldFile)
 	require.NoError(f, err)
 	require.True(f, bytes.Equal(oldContent, actual))
+}
+
+// remadeMakefile includes a file that depends on a directory, and takes longer to make than the kernel caches a time.
+const remadeMakefile = `
+ifeq ($(MAKE_RESTARTS),3)
+$(error runs.mk is remade without end)
+endif
+all: ; @echo $(RUNS)
+include runs.mk
+runs.mk: $(INPUT) ; @echo RUNS = $(notdir $(wildcard $</*)) > $@; sleep 0.3
+`
+
+func testMakeFollowsADirectory(f *fixture) {
+	source, buildDirectory := f.TempDir(), f.TempDir()
+	writeFile(f, filepath.Join(source, "data"), []byte("data"))
+	writeFile(f, filepath.Join(buildDirectory, "Makefile"), []byte(remadeMakefile))
+	f.publishRun(source, "aligned/41")
+	process := f.startMount("", f.TempDir())
+	requireRuns := func(t require.TestingT, expected string) {
+		command := exec.CommandContext(f.Context(), "make", "-s", "INPUT="+process.joinPath("aligned"))
+		command.Dir, command.Env = buildDirectory, []string{"PATH=/usr/bin:/bin"}
+		output, err := command.Output()
+		require.NoError(t, err)
+		require.Equal(t, expected, string(output))
+	}
+	requireRuns(f, "41\n")
+	// These paths use up the budget for confirmations.
+	for range 50 {
+		requireFileContent(f, process.joinPath("aligned/41/data"), []byte("data"))
+		time.Sleep(120 * time.Millisecond)
+	}
+	requireRuns(f, "41\n")
+	f.publishRun(source, "aligned/42")
+	f.waitUntil(func(t *assert.CollectT) { requireRuns(t, "41 42\n") })
 }
 
 func requireFileContent(t require.TestingT, path string, expected []byte) {

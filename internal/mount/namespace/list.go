@@ -85,6 +85,17 @@ func (n *Namespace) List(directory Entry) (Listing, error) {
 	return listing, err
 }
 
+// CountKeys returns the number of the keys and prefixes in a directory, or limit if there may be more.
+// It takes one request, where List may take a lookup for each of them.
+func (n *Namespace) CountKeys(directory Entry, limit int) (int, error) {
+	options := objectio.ListOptions{Prefix: directory.ID.Path, Delimiter: "/", Limit: limit}
+	page, err := n.objects.ListPage(n.ctx, n.bucket, options)
+	if page.IsTruncated {
+		return limit, err
+	}
+	return len(page.Entries), err
+}
+
 func (n *Namespace) listEntries(directory Entry, required freshness) (Listing, error) {
 	layers, err := n.loadExclusiveLayer(directory, directory.ID.Path, 0)
 	isExclusive := len(layers) > 0
