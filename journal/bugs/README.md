@@ -576,10 +576,12 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 - [A size with a decimal comma was read as ten times its value](decimal-comma-multiplies-size.md)
 - [A file could not be replaced where chmod is refused](trigger-stops-without-chmod.md)
+- [A get failed on a file system with `O_TMPFILE` and without `link`](get-fails-without-link.md)
 - [SIGTERM to a detached mount unmounted its successor](sigterm-unmounts-successor.md)
 - [A call in a mount failed with another job's timeout](late-call-inherits-timeout.md)
 - [The mount showed a removed run after a slow lookup](mount-cached-slow-lookups.md)
 - [A directory's time in a mount hid a new run](mount-directory-time-was-constant.md)
+- [A mount gave an unchanged directory a new time](mount-unchanged-directory-got-new-time.md)
 - [A mount's inode numbers collided as doubles](mount-inode-numbers-collide.md)
 - [A mount's listings saturated a slow link](mount-listings-saturated-link.md)
 - [A mount's memory grew with open files and directories](mount-memory-grew-with-open-files.md)

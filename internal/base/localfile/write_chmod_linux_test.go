@@ -30,23 +30,22 @@ func (n *chmodRefusingNode) Setattr(
 	return n.LoopbackNode.Setattr(ctx, handle, input, output)
 }
 
-// Tmpfile fails, since a LoopbackNode cannot link such a file.
-func (*chmodRefusingNode) Tmpfile(
-	context.Context, uint32, uint32, *fuse.EntryOut,
-) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
-	return nil, nil, 0, syscall.EOPNOTSUPP
-}
-
-func TestWriteFileKeepsModeOnFileSystemWithoutChmod(t *testing.T) {
+// mountLoopback returns the mount point of an empty file system, whose nodes come from wrapRoot.
+func mountLoopback(t *testing.T, wrapRoot func(*fs.LoopbackNode) fs.InodeEmbedder) string {
 	root, err := fs.NewLoopbackRoot(t.TempDir())
 	require.NoError(t, err)
 	mountPoint := t.TempDir()
 	options := &fs.Options{MountOptions: fuse.MountOptions{DirectMount: true}}
-	server, err := fs.Mount(mountPoint, &chmodRefusingNode{root.(*fs.LoopbackNode)}, options)
+	server, err := fs.Mount(mountPoint, wrapRoot(root.(*fs.LoopbackNode)), options)
 	if err != nil {
 		t.Skip("cannot mount a FUSE file system:", err)
 	}
-	defer func() { require.NoError(t, testutil.UnmountFUSE(mountPoint, server.Unmount)) }()
+	t.Cleanup(func() { require.NoError(t, testutil.UnmountFUSE(mountPoint, server.Unmount)) })
+	return mountPoint
+}
+
+func TestWriteFileKeepsModeOnFileSystemWithoutChmod(t *testing.T) {
+	mountPoint := mountLoopback(t, func(root *fs.LoopbackNode) fs.InodeEmbedder { return &chmodRefusingNode{root} })
 	path := filepath.Join(mountPoint, "cursor")
 	require.NoError(t, os.WriteFile(path, []byte("first"), 0o640))
 	before, err := os.Stat(path)
