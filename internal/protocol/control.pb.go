@@ -2094,8 +2094,10 @@ type ClusterStatus struct {
 	IsWitnessGroupChanging bool `protobuf:"varint,40,opt,name=is_witness_group_changing,json=isWitnessGroupChanging,proto3" json:"is_witness_group_changing,omitempty"`
 	// Why the latest attempt to finish that change has failed, or empty.
 	WitnessTransferFailure string `protobuf:"bytes,41,opt,name=witness_transfer_failure,json=witnessTransferFailure,proto3" json:"witness_transfer_failure,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The hosts whose calls with another genesis keep a cluster without a bucket from serving.
+	EarlierClusterHosts []string `protobuf:"bytes,42,rep,name=earlier_cluster_hosts,json=earlierClusterHosts,proto3" json:"earlier_cluster_hosts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2175,6 +2177,13 @@ func (x *ClusterStatus) GetWitnessTransferFailure() string {
 		return x.WitnessTransferFailure
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetEarlierClusterHosts() []string {
+	if x != nil {
+		return x.EarlierClusterHosts
+	}
+	return nil
 }
 
 // ActivitySample describes the cluster during one sampling interval.
@@ -3124,7 +3133,7 @@ const file_control_proto_rawDesc = "" +
 	"mountPoint\"d\n" +
 	"\x15UpdateSettingsRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\x12\x1c\n" +
-	"\tis_forced\x18\xc6\x05 \x01(\bR\bisForced\"\xf8\x02\n" +
+	"\tis_forced\x18\xc6\x05 \x01(\bR\bisForced\"\xac\x03\n" +
 	"\rClusterStatus\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.cpstore.NodeStatusR\x05nodes\x12,\n" +
@@ -3132,7 +3141,8 @@ const file_control_proto_rawDesc = "" +
 	"\x1cunder_replicated_shard_count\x18\x04 \x01(\rR\x19underReplicatedShardCount\x121\n" +
 	"\ahistory\x18\x05 \x03(\v2\x17.cpstore.ActivitySampleR\ahistory\x129\n" +
 	"\x19is_witness_group_changing\x18( \x01(\bR\x16isWitnessGroupChanging\x128\n" +
-	"\x18witness_transfer_failure\x18) \x01(\tR\x16witnessTransferFailure\"\xa2\x04\n" +
+	"\x18witness_transfer_failure\x18) \x01(\tR\x16witnessTransferFailure\x122\n" +
+	"\x15earlier_cluster_hosts\x18* \x03(\tR\x13earlierClusterHosts\"\xa2\x04\n" +
 	"\x0eActivitySample\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12,\n" +
 	"\x12commits_per_second\x18\x02 \x01(\x01R\x10commitsPerSecond\x12,\n" +

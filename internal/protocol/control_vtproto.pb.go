@@ -664,6 +664,11 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.History = tmpContainer
 	}
+	if rhs := m.EarlierClusterHosts; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlierClusterHosts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1863,6 +1868,15 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	}
 	if this.WitnessTransferFailure != that.WitnessTransferFailure {
 		return false
+	}
+	if len(this.EarlierClusterHosts) != len(that.EarlierClusterHosts) {
+		return false
+	}
+	for i, vx := range this.EarlierClusterHosts {
+		vy := that.EarlierClusterHosts[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4150,6 +4164,17 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EarlierClusterHosts) > 0 {
+		for iNdEx := len(m.EarlierClusterHosts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EarlierClusterHosts[iNdEx])
+			copy(dAtA[i:], m.EarlierClusterHosts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierClusterHosts[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if len(m.WitnessTransferFailure) > 0 {
 		i -= len(m.WitnessTransferFailure)
 		copy(dAtA[i:], m.WitnessTransferFailure)
@@ -5646,6 +5671,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	l = len(m.WitnessTransferFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.EarlierClusterHosts) > 0 {
+		for _, s := range m.EarlierClusterHosts {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11014,6 +11045,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WitnessTransferFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierClusterHosts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierClusterHosts = append(m.EarlierClusterHosts, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,6 +1,9 @@
 package rpc
 
 import (
+	"cmp"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -11,6 +14,31 @@ import (
 //
 //   - If the client's hello has the ID, the server compares it with its own at the handshake and for each request.
 //   - Otherwise the client compares its ID with that of the server's acceptance, before it sends each request.
+
+// maxGenesisRefusalHosts bounds genesisRefusals, which unauthenticated peers can fill.
+const maxGenesisRefusalHosts = 64
+
+// genesisRefusals holds the latest refusal of each of the last hosts that have called with another genesis.
+type genesisRefusals struct {
+	mutex sync.Mutex
+	// refusals is in the order of their times.
+	refusals []genesisRefusal
+}
+
+type genesisRefusal struct {
+	host string
+	time time.Time
+}
+
+func (r *genesisRefusals) recordRefusal(host string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.refusals = slices.DeleteFunc(r.refusals, func(refusal genesisRefusal) bool { return refusal.host == host })
+	if len(r.refusals) == maxGenesisRefusalHosts {
+		r.refusals = slices.Delete(r.refusals, 0, 1)
+	}
+	r.refusals = append(r.refusals, genesisRefusal{host: host, time: time.Now()})
+}
 
 // readGenesisID returns 0 if getGenesisID is nil.
 func readGenesisID(getGenesisID func() uint64) uint64 {
@@ -35,7 +63,8 @@ func compareGenesisIDs(clientID, serverID uint64) error {
 func (c *serverConnection) checkGenesis() error {
 	err := compareGenesisIDs(c.clientGenesisID, readGenesisID(c.server.options.GetGenesisID))
 	if err != nil {
-		c.server.genesisMismatchTime.Store(new(time.Now()))
+		host := cmp.Or(c.tunnel.origin, newCaller("", c.socket.RemoteAddr()).Address)
+		c.server.genesisRefusals.recordRefusal(host)
 	}
 	return err
 }
@@ -51,10 +80,18 @@ func (c *serverConnection) checkRequestGenesis() error {
 	return err
 }
 
-// HasRefusedOtherGenesis reports whether the server has refused a client of another genesis within interval.
-func (s *Server) HasRefusedOtherGenesis(interval time.Duration) bool {
-	mismatchTime := s.genesisMismatchTime.Load()
-	return (mismatchTime != nil) && (time.Since(*mismatchTime) < interval)
+// ListHostsOfOtherGenesis returns, in sorted order, the last maxGenesisRefusalHosts hosts that the server has refused
+// for their genesis within interval.
+func (s *Server) ListHostsOfOtherGenesis(interval time.Duration) (hosts []string) {
+	s.genesisRefusals.mutex.Lock()
+	defer s.genesisRefusals.mutex.Unlock()
+	for _, refusal := range s.genesisRefusals.refusals {
+		if time.Since(refusal.time) < interval {
+			hosts = append(hosts, refusal.host)
+		}
+	}
+	slices.Sort(hosts)
+	return hosts
 }
 
 // recordServerGenesis precedes the start of the sender, and checks the requests that are already queued.

@@ -63,9 +63,8 @@ type Server struct {
 	// methodFilter is nil unless SetMethodFilter has set one.
 	methodFilter atomic.Pointer[func(protocol.Method) error]
 	// requestFilter is nil unless SetRequestFilter has set one.
-	requestFilter atomic.Pointer[func(request any) error]
-	// genesisMismatchTime is that of the latest refusal of a client of another genesis, or nil.
-	genesisMismatchTime atomic.Pointer[time.Time]
+	requestFilter   atomic.Pointer[func(request any) error]
+	genesisRefusals genesisRefusals
 	// tunnelPolicy is nil until AllowTunnels.
 	tunnelPolicy atomic.Pointer[tunnelPolicy]
 

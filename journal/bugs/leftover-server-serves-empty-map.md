@@ -55,3 +55,6 @@ Any rule that lets the second create its first bucket lets the first deny one. W
 **Review.** A model that had not written the change saw the first test fail without it, and agrees that the rest has no fix. The other two tests keep their assertions.
 After a deliberate reinstallation on real processes, one forgotten `watch` blocked the first bucket until 30 s after its end, and `status` said healthy. No server logged it, since it had connected before they had a genesis.
 They now log each such refusal with its address and key, and the error says so: `TestServerLogsAClientThatConnectedBeforeItsGenesis`.
+
+**`status` names the callers.** The control leader remembers the last 64 hosts that it has refused. While they block the first bucket, `status` reports an outage with those hosts, and `status --wait` waits.
+Any host can still cause that wait, since the keys of another genesis cannot be verified. Test: `TestStatusNamesTheHostThatBlocksTheFirstBucket`, which a model saw fail without the change.

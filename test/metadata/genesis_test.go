@@ -13,6 +13,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -221,6 +222,33 @@ func TestEmptyClusterDeniesNoBucketWhileAnOriginalNodeRuns(t *testing.T) {
 				require.ErrorContains(t, err, "the nodes of an earlier one still call it")
 			}
 		}
+	})
+}
+
+func TestStatusNamesTheHostThatBlocksTheFirstBucket(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		f.disconnectOriginalClients()
+		staleStore := f.NewClient("stale")
+		_, err := staleStore.Stat(t.Context(), bucketName, "key-0")
+		require.NoError(t, err)
+		storageNodes := f.ListNodes(config.RoleStorage)
+		powerOffNodes(storageNodes)
+		f.formEmptyCluster()
+		f.emptyStorageServers(0, len(storageNodes))
+		_, err = staleStore.Stat(t.Context(), bucketName, "key-0")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+
+		router := f.NewRouter("new-client")
+		status, err := admin.WaitUntilHealthy(f.newContext(10*time.Second), router)
+		require.ErrorContains(t, err, "of an earlier cluster call from stale:")
+		require.Equal(t, admin.LevelOutage, status.Verdict.Level)
+		require.Contains(t, status.Verdict.Outages[0], "of an earlier cluster call from stale:")
+
+		require.NoError(t, staleStore.Close())
+		_, err = admin.WaitUntilHealthy(f.newContext(time.Minute), router)
+		require.NoError(t, err)
+		require.NoError(t, f.NewClient("new-client").CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
 	})
 }
 

@@ -99,6 +99,10 @@ func (s *Status) listOutages() (outages []string) {
 	if s.Witnesses.Outage != "" {
 		outages = append(outages, s.Witnesses.Outage)
 	}
+	callers := s.describeEarlierClusterCallers()
+	if callers != "" {
+		outages = append(outages, "No bucket can be created or found; "+callers)
+	}
 	refusal := s.DescribePutRefusal()
 	if refusal != "" {
 		outages = append(outages, "Writes fail; "+refusal)
@@ -114,6 +118,16 @@ func (s *Status) listOutages() (outages []string) {
 		outages = append(outages, "S3 requests fail: every gateway is down")
 	}
 	return outages
+}
+
+// describeEarlierClusterCallers returns "" unless such callers keep the cluster from serving.
+func (s *Status) describeEarlierClusterCallers() string {
+	hosts := s.Details.GetEarlierClusterHosts()
+	if len(hosts) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("nodes or clients of an earlier cluster call from %s: run 'cpstore recover' or, after a "+
+		"deliberate reinstallation, stop them and wait 30 s", formatList(hosts))
 }
 
 // hasLostEveryGateway is false for a cluster that has no gateway, or is removing its last ones.

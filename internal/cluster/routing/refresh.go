@@ -21,8 +21,7 @@ const (
 var errGenerationUnconfirmed = protocol.Errorf(protocol.Code_UNAVAILABLE,
 	"the control leader reaches too few servers to know that no recovery has replaced it; "+
 		"or its cluster has no bucket, and the nodes of an earlier one still call it, so 'cpstore recover' is needed; "+
-		"after a deliberate reinstallation, stop the nodes and clients whose genesis the metadata servers refuse in "+
-		"their logs")
+		"after a deliberate reinstallation, stop those on the hosts that 'cpstore status' names")
 
 // refreshRound is one GET_MAP call, shared by everyone who asked before it was sent.
 type refreshRound struct {

@@ -28,6 +28,7 @@ func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty)
 func (s *Service) buildStatusWithHistory(view *clustermap.View, observed *observation) *protocol.ClusterStatus {
 	status := buildStatus(view, observed)
 	status.History = s.observer.listSamples()
+	status.EarlierClusterHosts = s.listEarlierClusterHosts(view)
 	return status
 }
 
