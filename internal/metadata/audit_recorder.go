@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/auditlog"
@@ -12,8 +13,9 @@ import (
 
 // auditRecorder writes the audit records of one replica's entries. Like Apply, its methods never run concurrently.
 type auditRecorder struct {
-	log     *auditlog.Log
-	getView func() *clustermap.View
+	log      *auditlog.Log
+	getView  func() *clustermap.View
+	nodeName string
 	// isCapturing is set, and captured holds the records, only during CaptureEffects.
 	isCapturing bool
 	captured    []deferredAuditRecord
@@ -32,7 +34,19 @@ type deferredAuditRecord struct {
 }
 
 func (s *Server) newAuditRecorder() *auditRecorder {
-	return &auditRecorder{log: s.auditLog, getView: s.options.Router.View}
+	return &auditRecorder{log: s.auditLog, getView: s.options.Router.View, nodeName: s.options.Node.GetName()}
+}
+
+// isFencedDeltaRecovered reports whether the recovered map contains the delta with epoch, which the fence of the
+// control group applies above the commit index. The coordinator has compared only the deltas of its source.
+func (r *auditRecorder) isFencedDeltaRecovered(epoch uint64) bool {
+	view := r.getView()
+	group := view.Group(protocol.ControlGroupID)
+	sourceID := protocol.NewReplicaID(view.NodeByName(r.nodeName).GetId(), group.GetRecovery().GetReplicaSequence())
+	isSource := slices.ContainsFunc(group.GetReplicas(), func(replica *protocol.Replica) bool {
+		return replica.Id == sourceID
+	})
+	return isSource && (epoch != group.GetRecovery().GetUnverifiedDeltaEpoch())
 }
 
 func (r *auditRecorder) appendAuditRecord(stream auditlog.Stream, record *auditlog.Record, view *clustermap.View) {

@@ -79,6 +79,9 @@ func (r *auditRecorder) logAppliedCommand(
 
 // logMapChanges is the control group's OnAuditedChanges.
 func (r *auditRecorder) logMapChanges(index uint64, changes []*protocol.AuditedChange, view *clustermap.View) {
+	if r.isCapturing && !r.isFencedDeltaRecovered(view.Epoch()) {
+		return
+	}
 	for changeIndex, change := range changes {
 		record := &auditlog.Record{
 			GroupID: protocol.ControlGroupID, LogIndex: index, ChangeIndex: changeIndex, UnixMs: change.UnixMs,

@@ -1400,8 +1400,10 @@ type Recovery struct {
 	Predecessors []*Recovery `protobuf:"bytes,33,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// Unless it is 0, later leaders have overwritten the source's last entries, at most from this index on.
 	FirstOverwrittenIndex uint64 `protobuf:"varint,34,opt,name=first_overwritten_index,json=firstOverwrittenIndex,proto3" json:"first_overwritten_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Control group only: unless it is 0, the recovered map may lack the source's delta with this epoch.
+	UnverifiedDeltaEpoch uint64 `protobuf:"varint,35,opt,name=unverified_delta_epoch,json=unverifiedDeltaEpoch,proto3" json:"unverified_delta_epoch,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1528,6 +1530,13 @@ func (x *Recovery) GetPredecessors() []*Recovery {
 func (x *Recovery) GetFirstOverwrittenIndex() uint64 {
 	if x != nil {
 		return x.FirstOverwrittenIndex
+	}
+	return 0
+}
+
+func (x *Recovery) GetUnverifiedDeltaEpoch() uint64 {
+	if x != nil {
+		return x.UnverifiedDeltaEpoch
 	}
 	return 0
 }
@@ -2836,7 +2845,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fparity_count\x18\xc6\x05 \x01(\rR\vparityCount\x123\n" +
 	"\x15outgoing_parity_count\x18\xc7\x05 \x01(\rR\x13outgoingParityCount\x12'\n" +
 	"\x0fhas_half_quorum\x18\xc8\x05 \x01(\bR\rhasHalfQuorum\x128\n" +
-	"\x18outgoing_has_half_quorum\x18\xc9\x05 \x01(\bR\x15outgoingHasHalfQuorum\"\xae\x04\n" +
+	"\x18outgoing_has_half_quorum\x18\xc9\x05 \x01(\bR\x15outgoingHasHalfQuorum\"\xe4\x04\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2854,7 +2863,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndex\x12$\n" +
 	"\x0ebackup_unix_ms\x18  \x01(\x03R\fbackupUnixMs\x125\n" +
 	"\fpredecessors\x18! \x03(\v2\x11.cpstore.RecoveryR\fpredecessors\x126\n" +
-	"\x17first_overwritten_index\x18\" \x01(\x04R\x15firstOverwrittenIndexJ\x04\b\x02\x10\x03\"u\n" +
+	"\x17first_overwritten_index\x18\" \x01(\x04R\x15firstOverwrittenIndex\x124\n" +
+	"\x16unverified_delta_epoch\x18# \x01(\x04R\x14unverifiedDeltaEpochJ\x04\b\x02\x10\x03\"u\n" +
 	"\tTermStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -328,6 +328,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.SourceIndex = m.SourceIndex
 	r.BackupUnixMs = m.BackupUnixMs
 	r.FirstOverwrittenIndex = m.FirstOverwrittenIndex
+	r.UnverifiedDeltaEpoch = m.UnverifiedDeltaEpoch
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -1347,6 +1348,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		}
 	}
 	if this.FirstOverwrittenIndex != that.FirstOverwrittenIndex {
+		return false
+	}
+	if this.UnverifiedDeltaEpoch != that.UnverifiedDeltaEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3009,6 +3013,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnverifiedDeltaEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedDeltaEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.FirstOverwrittenIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOverwrittenIndex))
@@ -4701,6 +4712,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.FirstOverwrittenIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstOverwrittenIndex))
+	}
+	if m.UnverifiedDeltaEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedDeltaEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8368,6 +8382,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstOverwrittenIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedDeltaEpoch", wireType)
+			}
+			m.UnverifiedDeltaEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedDeltaEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

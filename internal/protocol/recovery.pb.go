@@ -928,6 +928,7 @@ type GroupAssignment struct {
 	SourceIndex           uint64       `protobuf:"varint,31,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
 	BackupUnixMs          int64        `protobuf:"varint,32,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	FirstOverwrittenIndex uint64       `protobuf:"varint,34,opt,name=first_overwritten_index,json=firstOverwrittenIndex,proto3" json:"first_overwritten_index,omitempty"`
+	UnverifiedDeltaEpoch  uint64       `protobuf:"varint,35,opt,name=unverified_delta_epoch,json=unverifiedDeltaEpoch,proto3" json:"unverified_delta_epoch,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1021,6 +1022,13 @@ func (x *GroupAssignment) GetBackupUnixMs() int64 {
 func (x *GroupAssignment) GetFirstOverwrittenIndex() uint64 {
 	if x != nil {
 		return x.FirstOverwrittenIndex
+	}
+	return 0
+}
+
+func (x *GroupAssignment) GetUnverifiedDeltaEpoch() uint64 {
+	if x != nil {
+		return x.UnverifiedDeltaEpoch
 	}
 	return 0
 }
@@ -1255,7 +1263,7 @@ const file_recovery_proto_rawDesc = "" +
 	"knownEpoch\x12:\n" +
 	"\vassignments\x18\x02 \x03(\v2\x18.cpstore.GroupAssignmentR\vassignments\x12.\n" +
 	"\x13unlisted_bucket_ids\x18\x03 \x03(\rR\x11unlistedBucketIds\x12$\n" +
-	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\xda\x02\n" +
+	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\x90\x03\n" +
 	"\x0fGroupAssignment\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
@@ -1268,7 +1276,8 @@ const file_recovery_proto_rawDesc = "" +
 	"sourceTerm\x12!\n" +
 	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndex\x12$\n" +
 	"\x0ebackup_unix_ms\x18  \x01(\x03R\fbackupUnixMs\x126\n" +
-	"\x17first_overwritten_index\x18\" \x01(\x04R\x15firstOverwrittenIndex\"r\n" +
+	"\x17first_overwritten_index\x18\" \x01(\x04R\x15firstOverwrittenIndex\x124\n" +
+	"\x16unverified_delta_epoch\x18# \x01(\x04R\x14unverifiedDeltaEpoch\"r\n" +
 	"\x0eReplicaRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

@@ -336,6 +336,7 @@ func (m *GroupAssignment) CloneVT() *GroupAssignment {
 	r.SourceIndex = m.SourceIndex
 	r.BackupUnixMs = m.BackupUnixMs
 	r.FirstOverwrittenIndex = m.FirstOverwrittenIndex
+	r.UnverifiedDeltaEpoch = m.UnverifiedDeltaEpoch
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -929,6 +930,9 @@ func (this *GroupAssignment) EqualVT(that *GroupAssignment) bool {
 		return false
 	}
 	if this.FirstOverwrittenIndex != that.FirstOverwrittenIndex {
+		return false
+	}
+	if this.UnverifiedDeltaEpoch != that.UnverifiedDeltaEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1876,6 +1880,13 @@ func (m *GroupAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnverifiedDeltaEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedDeltaEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.FirstOverwrittenIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOverwrittenIndex))
 		i--
@@ -2441,6 +2452,9 @@ func (m *GroupAssignment) SizeVT() (n int) {
 	}
 	if m.FirstOverwrittenIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstOverwrittenIndex))
+	}
+	if m.UnverifiedDeltaEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnverifiedDeltaEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4690,6 +4704,25 @@ func (m *GroupAssignment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstOverwrittenIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedDeltaEpoch", wireType)
+			}
+			m.UnverifiedDeltaEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedDeltaEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

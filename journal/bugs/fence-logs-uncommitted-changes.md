@@ -25,12 +25,30 @@
 - **What remains.**
   - A crash during the activation can leave the records, although a repeated `recover` then chooses a better copy. The records of any change that a recovery loses stay too.
     That is no known issue: the first recovery had adopted those entries, and the logs equal those of a crash just after the activation.
-  - The control group continues from the latest map. If a cached map has overwritten the source's last entry, the activation still logs that entry.
-    `TestKnownIssueRecoveryLogsOverwrittenMapChange` shows it. A fix needs to know which entries the recovered map contains, and an epoch does not identify an entry.
-    Today's data cannot tell: "set 5, then set 7" and "set 5, overwritten by set 6, then set 7" leave the same survivor and the same cached map. The map would have to list the first epoch of each Raft term. That is not built.
-  - A restore from the saved copy of a passive replica writes no deferred record. The fence has logged a warning with their indexes.
-    `TestKnownIssueRestoreOfSavedCommitsOmitsAuditRecord` shows it. A fix needs the records in the format of backups and imports.
 - **Rejected.** Dropping the records: an acknowledged delete that a surviving follower holds above its commit index would have none after `recover`.
   Marking them as unconfirmed: existing queries would still count them, or else miss those that take effect.
 - **Cost.** One row for each such entry with a record, on that server alone. No message and no sync is added, at any cluster size.
 - **Tests.** `TestReplacedReplicaLogsNoUncommittedDelete`, `TestRecoveryLogsUncommittedDeleteThatTakesEffect` and `TestRecoveryLogsUncommittedMapChangeThatTakesEffect`, each with a mutant.
+
+## The control group's last entry
+
+**Cause.** The control group continues from the latest cached map, and not from its source's rows. If a later leader had overwritten the source's last entry, the activation still logged it.
+That entry's change IDs stayed too, so a retry could have been answered as applied.
+
+**Fix.** A leader derives each delta from an applied map, so only the source's last one can be uncommitted. The coordinator compares its records, which carry its epoch, with those of the map that it recovers.
+The map contains the delta if one record is equal, and each other one is equal or has a later epoch. Otherwise the recovery names that epoch, the fence defers no record for it, and the activation deletes its change IDs.
+A replica that is not the assigned source defers none, since nothing has compared its deltas.
+
+**Limit.** "Set 5, then set 7" and "set 5, overwritten by set 6, then set 7" leave the same survivor and the same map, so neither logs the 5. If it has committed, a lost server has logged it, like the 7.
+
+**Cost.** One field in the map, and no request.
+
+**Tests.** `TestRecoveryLogsNoOverwrittenMapChange` and `TestRecoveryForgetsTheChangeIDsOfAnUnverifiedDelta`, which a model saw fail without the fix. `TestRecoveryLogsMapChangeThatALaterLeaderHasCommitted` covers the other direction.
+
+## A restore from saved commits
+
+**Cause.** The saved copy of a passive replica had only the state machine's rows, so its undecided writes took effect without their deferred records.
+
+**Fix.** An export starts with the deferred records. The import stores them under their keys, and the activation appends and deletes them as for a survivor. An active replica has none, so ordinary backups do not change.
+
+**Test.** `TestRestoreOfSavedCommitsLogsTheirUndecidedDelete`, which a model saw fail without the fix.

@@ -139,3 +139,77 @@ func TestRecoveryLogsUncommittedMapChangeThatTakesEffect(t *testing.T) {
 		require.True(t, f.isBucketCreationLogged("uncommitted"))
 	})
 }
+
+func TestRecoveryLogsNoOverwrittenMapChange(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		survivor, others := f.createBucketWithoutQuorum("overwritten")
+		survivor.PowerOff()
+		f.startNodes(others...)
+		require.NoError(t, f.store.CreateBucket(f.newContext(time.Minute), "committed", client.BucketOptions{}))
+		time.Sleep(10 * time.Second) // The storage servers save the map.
+		powerOffNodes(others)
+		f.loseAllMetadataExcept(survivor)
+		time.Sleep(time.Minute)
+		require.NoError(t, f.recoverGroups(nil))
+
+		view := f.refreshView()
+		require.NotNil(t, view.BucketByName("committed"))
+		require.Nil(t, view.BucketByName("overwritten"))
+		require.False(t, f.isBucketCreationLogged("overwritten"))
+	})
+}
+
+// A later leader commits the survivor's last entry, and the survivor does not learn that.
+func TestRecoveryLogsMapChangeThatALaterLeaderHasCommitted(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		survivor := f.GetLeader(protocol.ControlGroupID)
+		others := f.listOtherMetadataNodes(survivor)
+		resumeTime := time.Now().Add(time.Second)
+		for _, node := range others {
+			node.GetFileSystem().SetFaultHook(func(filesystem.Operation, string) error {
+				time.Sleep(time.Until(resumeTime))
+				return nil
+			})
+		}
+		time.AfterFunc(100*time.Millisecond, func() { f.Network.Isolate(survivor.Config.Name) })
+		require.NoError(t, f.store.CreateBucket(f.newContext(time.Minute), "undecided", client.BucketOptions{}))
+		survivor.PowerOff()
+		f.Network.Heal()
+		require.NoError(t, f.store.CreateBucket(f.newContext(time.Minute), "later", client.BucketOptions{}))
+		time.Sleep(10 * time.Second) // The storage servers save the map.
+		powerOffNodes(others)
+		f.loseAllMetadataExcept(survivor)
+		time.Sleep(time.Minute)
+		require.False(t, f.isBucketCreationLogged("undecided"))
+		require.NoError(t, f.recoverGroups(nil))
+		require.True(t, f.isBucketCreationLogged("undecided"))
+	})
+}
+
+func TestRestoreOfSavedCommitsLogsTheirUndecidedDelete(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		_, err := f.putContent(abortedKey, []byte("content"), client.PutOptions{})
+		require.NoError(t, err)
+		backupDisk := filesystem.NewMemory()
+		earlierBackup := f.updateBackup(backupDisk)
+		leader, followers := f.stopFollowers()
+		_, err = f.store.Delete(f.newContext(3*time.Second), bucketName, abortedKey, client.DeleteOptions{})
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		leader.PowerOff()
+		f.emptyNodes(followers...)
+		require.NoError(t, f.recoverGroups(earlierBackup))
+		f.startNodes(leader)
+		time.Sleep(time.Minute)
+		_, err = f.store.Stat(t.Context(), bucketName, abortedKey)
+		require.NoError(t, err)
+
+		require.Empty(t, f.readAuditRecords("delete"))
+		f.restoreOmittedCommits(backupDisk)
+		_, err = f.store.Stat(t.Context(), bucketName, abortedKey)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		records := f.readAuditRecords("delete")
+		require.Len(t, records, 1)
+		require.Subset(t, records[0], map[string]any{"bucket": bucketName, "key": abortedKey})
+	})
+}

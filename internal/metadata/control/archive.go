@@ -66,9 +66,12 @@ func WriteRecoveredRows(db *pebble.DB, view *clustermap.View) error {
 	if err != nil {
 		return err
 	}
-	batch := db.NewBatch()
+	batch := db.NewIndexedBatch()
 	defer batch.Close()
+	// A retry must not take an overwritten change for applied. The bucket's record has the ID of a committed one.
+	unverifiedEpoch := view.Group(protocol.ControlGroupID).GetRecovery().GetUnverifiedDeltaEpoch()
 	err = errors.Join(
+		deleteChangeRows(batch, unverifiedEpoch, unverifiedEpoch),
 		archivePrunedBuckets(batch, clustermap.New(copiedMap), view),
 		batch.DeleteRange(multiraft.KeyPrefix(protocol.ControlGroupID), makeRowKey(rowPrunedBucket, nil), nil),
 		writeRows(batch, view.Delta(0)),

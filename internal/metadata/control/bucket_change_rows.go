@@ -43,7 +43,7 @@ func readChangeRow(rows pebble.Reader, name string, changeID uint64) (*protocol.
 
 // writeChangeRows applies the fields bucket_changes and expired_change_epoch of a log entry.
 func writeChangeRows(batch *pebble.Batch, delta *protocol.ClusterMap) error {
-	err := deleteExpiredChanges(batch, delta.ExpiredChangeEpoch)
+	err := deleteChangeRows(batch, 0, delta.ExpiredChangeEpoch)
 	for _, record := range delta.BucketChanges {
 		rowID := encodeChangeID(record.BucketName, record.Change.GetId())
 		value, encodeErr := encodeMap(&protocol.ClusterMap{BucketChanges: []*protocol.BucketChangeRecord{record}})
@@ -53,13 +53,15 @@ func writeChangeRows(batch *pebble.Batch, delta *protocol.ClusterMap) error {
 	return err
 }
 
-func deleteExpiredChanges(batch *pebble.Batch, expiredEpoch uint64) (err error) {
-	if expiredEpoch == 0 {
+// deleteChangeRows deletes up to maxExpiredChangesPerEntry rows of the epochs from firstEpoch to lastEpoch.
+func deleteChangeRows(batch *pebble.Batch, firstEpoch, lastEpoch uint64) (err error) {
+	if lastEpoch == 0 {
 		return nil
 	}
 	prefix := makeRowKey(rowChangeExpiry, nil)
-	end := makeChangeExpiryKey(expiredEpoch+1, nil)
-	iterator, err := batch.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
+	iterator, err := batch.NewIter(&pebble.IterOptions{
+		LowerBound: makeChangeExpiryKey(firstEpoch, nil), UpperBound: makeChangeExpiryKey(lastEpoch+1, nil),
+	})
 	if err != nil {
 		return err
 	}

@@ -109,6 +109,7 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 		TermStarts: assignment.TermStarts, SourceTerm: assignment.SourceTerm, SourceIndex: assignment.SourceIndex,
 		BackupUnixMs: assignment.BackupUnixMs, UnixMs: now.UnixMilli(),
 		Predecessors: group.Recovery.ListPredecessors(), FirstOverwrittenIndex: assignment.FirstOverwrittenIndex,
+		UnverifiedDeltaEpoch: assignment.UnverifiedDeltaEpoch,
 		// The clock matters only if every node has lost the map with the previous recovery.
 		FirstIndex: max(previousIndex+recoveryIndexGap, uint64(max(now.Unix(), 0))*maxEntriesPerSecond),
 	}

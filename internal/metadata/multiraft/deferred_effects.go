@@ -2,6 +2,7 @@ package multiraft
 
 // A fence applies entries above the commit index, which take effect only if ActivateGroup continues from that replica.
 // So their effects outside the database are stored with the rows. ActivateGroup performs them; RemoveGroup drops them.
+// An export includes them, so a replica that imports it performs them too.
 
 import (
 	"encoding/binary"
@@ -27,6 +28,10 @@ type EffectDeferrer interface {
 // They are in the range of deleteHistoryRecords.
 func makeDeferredEffectsPrefix(groupID protocol.GroupID) []byte {
 	return append(makeLostCommitsKey(groupID), 1)
+}
+
+func getDeferredEffectsBounds(groupID protocol.GroupID) (lowerBound, upperBound []byte) {
+	return makeDeferredEffectsPrefix(groupID), append(makeLostCommitsKey(groupID), 2)
 }
 
 // applyUncommittedEntries applies the commands among entries to batch, and adds their effects to it.
@@ -61,9 +66,8 @@ func (h *Host) performDeferredEffects(g *group) (err error) {
 	if !hasEffects {
 		return nil
 	}
-	iterator, err := h.db.NewIter(&pebble.IterOptions{
-		LowerBound: makeDeferredEffectsPrefix(g.GroupID), UpperBound: append(makeLostCommitsKey(g.GroupID), 2),
-	})
+	lowerBound, upperBound := getDeferredEffectsBounds(g.GroupID)
+	iterator, err := h.db.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
 	if err != nil {
 		return err
 	}

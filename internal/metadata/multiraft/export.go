@@ -22,13 +22,17 @@ const trustTimeoutTicks = 6 * comparisonIntervalTicks
 // ErrLogTruncated means that the log no longer holds the requested entries.
 var ErrLogTruncated = errors.New("the log no longer holds the entries")
 
-// RowExport reads the rows of a group's state machine as they were at one index. It must be closed before its Host.
+// RowExport reads the rows of a group's state machine as they were at one index, after the deferred effects of a
+// fenced replica. It must be closed before its Host.
 type RowExport struct {
 	// Index is that of the last entry which the rows reflect.
 	Index uint64
 	// InstallationID changes whenever a snapshot replaces the replica's rows.
 	InstallationID uint64
 	iterator       *pebble.Iterator
+	groupID        protocol.GroupID
+	// isInDeferredEffects means that the iterator is bounded to those records, which precede the rows.
+	isInDeferredEffects bool
 }
 
 // ExportRows returns the rows that the local replica of a group has applied. It blocks no other operation.
@@ -41,7 +45,7 @@ func (h *Host) ExportRows(groupID protocol.GroupID) (*RowExport, error) {
 	if err != nil {
 		return nil, errors.Join(err, iterator.Close())
 	}
-	export := &RowExport{Index: state.index, iterator: iterator}
+	export := &RowExport{Index: state.index, iterator: iterator, groupID: groupID, isInDeferredEffects: true}
 	decoder, err := seekRecord(iterator, makeInstallationKey(groupID))
 	if err != nil {
 		return nil, errors.Join(err, iterator.Close())
@@ -49,8 +53,19 @@ func (h *Host) ExportRows(groupID protocol.GroupID) (*RowExport, error) {
 	if decoder != nil {
 		export.InstallationID = decoder.ReadUint()
 	}
-	iterator.SeekGE(KeyPrefix(groupID))
+	iterator.SetBounds(getDeferredEffectsBounds(groupID))
+	iterator.First()
+	export.seekRowsAfterEffects()
 	return export, nil
+}
+
+// seekRowsAfterEffects moves to the state machine's rows once the deferred effects have been read without an error.
+func (e *RowExport) seekRowsAfterEffects() {
+	if e.isInDeferredEffects && !e.iterator.Valid() && (e.iterator.Error() == nil) {
+		e.isInDeferredEffects = false
+		e.iterator.SetBounds(KeyPrefix(e.groupID), getGroupSpan(e.groupID).End)
+		e.iterator.First()
+	}
 }
 
 // seekRecord is readComparisonRecord for an iterator. The result is valid until that moves.
@@ -70,7 +85,12 @@ func (e *RowExport) HasRows() bool { return e.iterator.Valid() }
 
 // ReadRows returns the next rows, of about targetBytes, for WriteExportedRows.
 func (e *RowExport) ReadRows(targetBytes int) ([]byte, error) {
-	return appendRows(make([]byte, 0, targetBytes+targetBytes/8), e.iterator, targetBytes)
+	rows, err := appendRows(make([]byte, 0, targetBytes+targetBytes/8), e.iterator, targetBytes)
+	if err != nil {
+		return nil, err
+	}
+	e.seekRowsAfterEffects()
+	return rows, e.iterator.Error()
 }
 
 // Close releases the tables and memtables that the export has pinned.

@@ -15,11 +15,12 @@ func WriteExportedRows(db *pebble.DB, groupID protocol.GroupID, rows []byte) err
 	batch := db.NewBatch()
 	defer batch.Close()
 	prefix := KeyPrefix(groupID)
+	effectsPrefix := makeDeferredEffectsPrefix(groupID)
 	decoder := &codec.Decoder{Remaining: rows}
 	for decoder.HasMore() {
 		key := decoder.ReadBytes()
 		value := decoder.ReadBytes()
-		if (decoder.Err != nil) || !bytes.HasPrefix(key, prefix) {
+		if (decoder.Err != nil) || (!bytes.HasPrefix(key, prefix) && !bytes.HasPrefix(key, effectsPrefix)) {
 			return fmt.Errorf("row %x is truncated or does not belong to group %d", key, groupID)
 		}
 		err := batch.Set(key, value, nil)

@@ -238,9 +238,9 @@ func (c *coordinator) assignControlGroup(ctx context.Context, round *ballot.Roun
 			view, _ = view.Apply(delta) // A delta at the view's epoch always applies.
 		}
 	}
-	recoveredMap, err := control.NewRecoveredMap(
-		view.Delta(0), group.target.Node, c.newAssignment(group), s.readClusterTime(),
-	)
+	assignment := c.newAssignment(group)
+	assignment.UnverifiedDeltaEpoch = findUnverifiedDeltaEpoch(view, group.target.UnappliedDeltas)
+	recoveredMap, err := control.NewRecoveredMap(view.Delta(0), group.target.Node, assignment, s.readClusterTime())
 	if err != nil {
 		return fmt.Errorf("recover the control group on %s: %w", group.Server, err)
 	}
