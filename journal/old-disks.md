@@ -34,7 +34,7 @@ needed changes to the saved hard state, to snapshots and to the commit position 
 - **A fence is needed**, not only a read of the count. A leader's record of an acknowledgement can arrive after its sender has been rolled back and has passed its check.
 - **Frames alone do not order two copies.** A copy that ran for five writes has a lower count than its paused original, which lacks them. So the count begins with a
   start number, which the witnesses assign.
-- **A machine that resumes from an old memory image as a leader is not covered.** It appends other entries in its own term before it can notice anything. The model has
+- **A machine that resumes from an old memory image as a leader is [not covered](bugs/memory-image-reuses-log-indexes.md).** It appends other entries in its own term before it can notice anything. The model has
   only the original that resumes after a copy has run.
 
 ## What the review changed

@@ -272,6 +272,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A replaced control leader could make a node call a valid key unknown](replaced-leader-denies-new-key.md)
 - [A replaced metadata server evicted its successor](replaced-servers-boot-again.md)
 - [Replacements with the old host names pass the check for running servers](repointed-names-keep-old-generation.md)
+- [A leader that resumes from an old memory image reuses log indexes](memory-image-reuses-log-indexes.md)
 - [A suspended metadata server kept its generation lease](suspended-server-keeps-lease.md)
 - [An outage of the witnesses reclaimed versions that were in use](witness-outage-expires-leases.md)
 
