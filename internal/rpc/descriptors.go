@@ -41,7 +41,10 @@ var (
 )
 
 // outboundSockets is shared by all pools, as the descriptor limit is.
-var outboundSockets = socketCache{replacementSlots: semaphore.NewWeighted(maxReplacementCount)}
+var outboundSockets = socketCache{
+	replacementSlots: semaphore.NewWeighted(maxReplacementCount),
+	probeSlots:       semaphore.NewWeighted(maxReplacementCount),
+}
 
 // socketCache counts the outbound connections that own a descriptor, and evicts idle ones by the CLOCK algorithm.
 // Its mutex precedes clientConnection.mutex in the lock order.
@@ -49,6 +52,9 @@ type socketCache struct {
 	// replacementSlots bounds the handshakes of a full cache. Each request may then need one, and an unbounded number
 	// would share the processors and descriptors until all of them time out.
 	replacementSlots *semaphore.Weighted
+	// probeSlots replaces it for a server that is down. Every pool keeps dialing such a server, and those dials would
+	// take all slots from the others.
+	probeSlots *semaphore.Weighted
 	// releaseCount counts the established connections that have left the cache.
 	releaseCount atomic.Uint64
 
@@ -89,15 +95,19 @@ func (s *socketCache) admitDial(c *clientConnection) (endHandshake func(), err e
 	if isAdded {
 		return func() {}, nil
 	}
+	slots := s.replacementSlots
+	if c.peer.isDown.Load() {
+		slots = s.probeSlots
+	}
 	c.isAwaitingSlot.Store(true)
-	err = s.replacementSlots.Acquire(c.ctx, 1)
+	err = slots.Acquire(c.ctx, 1)
 	c.isAwaitingSlot.Store(false)
 	if err != nil {
 		return nil, err
 	}
 	isAbandoned := c.detachIfAbandoned()
 	if isAbandoned {
-		s.replacementSlots.Release(1)
+		slots.Release(1)
 		return nil, errAbandoned
 	}
 	isEvicted := true
@@ -105,11 +115,11 @@ func (s *socketCache) admitDial(c *clientConnection) (endHandshake func(), err e
 		isEvicted = s.evictConnection(capacity)
 	}
 	s.addOwner(c, math.MaxInt)
-	timer := time.AfterFunc(replacementSlotTimeout, func() { s.replacementSlots.Release(1) })
+	timer := time.AfterFunc(replacementSlotTimeout, func() { slots.Release(1) })
 	return func() {
 		hasSlot := timer.Stop()
 		if hasSlot {
-			s.replacementSlots.Release(1)
+			slots.Release(1)
 		}
 	}, nil
 }

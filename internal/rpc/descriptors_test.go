@@ -138,3 +138,29 @@ func TestWaitForReplacementSlotIsNotAttributedToServer(t *testing.T) {
 		require.True(t, abandonedPool.IsResponsive(f.address))
 	})
 }
+
+// Each pool dials a server that is down again and again, to notice its return.
+func TestProbesOfDownServersDelayNoOtherDial(t *testing.T) {
+	runWithDescriptorLimit(t, func(f *fixture) {
+		const downCount = 80 * maxReplacementCount
+		network := silentNetwork{address: f.address, dialCount: &atomic.Int64{}}
+		f.poolOptions.Network = network
+		probingPool := f.newPool(t)
+		require.NoError(t, f.callEcho(probingPool))
+		for index := range downCount {
+			address := fmt.Sprint("silent-", index)
+			probingPool.getPeer(address).isDown.Store(true)
+			require.False(t, probingPool.IsResponsive(address))
+		}
+		// The dials have reached their queue once its first ones have timed out.
+		require.Eventually(t, func() bool {
+			return network.dialCount.Load() > testDescriptorLimit+maxReplacementCount
+		}, time.Minute, pingInterval)
+
+		f.poolOptions.Network = TCP{}
+		healthyPool := f.newPool(t)
+		healthyPool.usesDescriptors.Store(true)
+		require.NoError(t, f.callEcho(healthyPool))
+		require.Less(t, network.dialCount.Load(), int64(downCount*3/4), "the dial has waited for the probes")
+	})
+}

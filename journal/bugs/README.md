@@ -572,6 +572,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Each tick of each shard visited every bucket with a retention](idle-ticks-visit-every-bucket.md)
 - [A stripe retried at the same overloaded server](retry-draws-overloaded-disk.md)
 - [A process past its descriptor limit stalled long after a spike](descriptor-limit-stalls-process.md)
+- [At the descriptor limit, dials to servers that were down delayed all others](probes-take-handshake-slots.md)
 
 ## The native client: local files, pipes and signals
 
