@@ -48,8 +48,12 @@ while the old ones still run. So a smaller quorum for the lease is a larger one 
 | one of three witnesses, for 1+2 | all three for `recover` and for a change, so that one dead server could never be replaced |
 | any half of the witnesses | two more for `recover` and for a change, as the half quorum does |
 | all metadata servers, as in v0.4.0 | nothing, but [two generations then serve](bugs/repointed-names-keep-old-generation.md) |
+| two of the three that are left, for 2+1 on four machines with a dead one | exactly those three for `recover` and for a change, or else one old copy lets two generations serve |
 
 The first is safe, and was not built, since it exchanges an outage after two failures for a permanent fault after one.
+
+The last makes the same exchange. Let B, C and D be left, and let B and C give a lease. If A returns and B fails, only one machine is down, and `recover` must work with A, C and D. It shares only C with that lease.
+The cluster cannot know that A is dead and not just down. A drain of A states that.
 
 ## What the operator sees
 
