@@ -164,7 +164,8 @@ func (t *directoryTimeTable) recordListing(id namespace.ID, listing namespace.Li
 	}
 	isChanged := fingerprint != record.fingerprint
 	if record.listedAt.IsZero() {
-		isChanged = lastCommitTime.After(record.changedAt)
+		firstUseTime := record.changedAt.Add(directoryTimeAge)
+		isChanged = lastCommitTime.After(firstUseTime)
 	}
 	for _, visit := range record.visits {
 		switch {

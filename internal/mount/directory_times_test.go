@@ -69,8 +69,9 @@ var burstListingCount = directoryListingRate.burstCost / listingBaseCost
 func TestUnchangedDirectoryKeepsItsTime(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.publishRun("42")
-		time.Sleep(time.Second)
-		firstTime := f.getRootTime(firstThreadID)
+		time.Sleep(directoryTimeAge / 2)
+		attributes, _ := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
+		firstTime := attributes.ModTime()
 		for range 2 * burstListingCount {
 			require.Equal(t, firstTime, f.getRootTime(firstThreadID))
 		}

@@ -9,7 +9,7 @@ Found by a reviewer, a model, before the release of [the fix](mount-directory-ti
 | Case | Rule |
 |---|---|
 | No program has listed the directory | A GETATTR without a LOOKUP in it within 50 ms is a `stat`. The mount then takes a first listing, if it has under 1,000 keys. So jobs that name their runs still cause none |
-| The first listing | It counts as a change if a run or an object in it was committed after the time |
+| The first listing | It counts as a change if a run or an object in it was committed after the first use, by the cluster's clock |
 | Paths lead through it continuously | They use only half of each burst, and wait for no listing |
 | It is large | The budget permits a debt |
 | A thread has it open | That thread does not see a change that the first listing after its open finds, so tar does not fail for an earlier change |
