@@ -42,6 +42,7 @@ On a share, an excluded entry that changes more often than one listing plus that
 
 That refusal cannot be lifted where a daemon caches, as sshfs and rclone do. If the changes are closer than the cache's lifetime, each listing may have been fetched during one of them.
 A selected file that is replaced at those moments is then missing from every listing, and the client sees the same listings and timestamps as if only an excluded entry had changed.
+The refusal is also the lesser bug: with the rule of v0.5.0, `verify DIR && rm -r DIR` could delete the only copy of the omitted file.
 
 | Option | Why not |
 |---|---|

@@ -20,6 +20,16 @@ Such a LOOKUP waits as before, so threads behind it can still be delayed by one 
 **Rejected.** Failing a name's next lookups at once would give a late job less than its timeout. That remains so for a page: nothing shows since when a thread has waited for its lock.
 A placeholder node would give `O_PATH` and links wrong answers. `EINTR` for a revalidation would make programs loop.
 
+**Why the side effects stay.** v0.5.0 had neither the `ESTALE` of a slow lookup nor the early `EIO` of a page. But the last of 64 jobs then failed after 32 minutes, and could not be killed, which is worse.
+No simpler mechanism was found. These options were reasoned, and not built:
+
+| Option | Why not |
+|---|---|
+| `ECHILD` in place of `ESTALE`, which has a retry of its own | A race in the kernel's lockless walk uses that retry, and a plain `open` would then fail. `mkdir` repeats neither |
+| Defer only while another thread waits | Such a thread may have sent no request |
+| No deferral for the calls that create a name | Only `/proc/PID/syscall` identifies them, which needs the right to trace the job. On a read-only mount they fail anyway |
+| A third attempt for a page | It moves the early failure to the jobs that arrive during that attempt |
+
 **Cost.** A lookup of over 1 s is followed by a second walk of its path. Each READ is copied once more. The [reference](../../docs/reference/mount.md#errors) lists the calls that the kernel does not repeat or check.
 
 **Tests.** `TestWaitingJobsCanBeKilled`, `TestThreadsWaitConcurrentlyForOneName`, `TestRepeatedWalkIsNotDeferredAgain`, `TestWaitingThreadsShareTheLastReadOfAPage`, `TestFailedRevalidationKeepsTheDirectory`.
