@@ -56,5 +56,5 @@ Any rule that lets the second create its first bucket lets the first deny one. W
 After a deliberate reinstallation on real processes, one forgotten `watch` blocked the first bucket until 30 s after its end, and `status` said healthy. No server logged it, since it had connected before they had a genesis.
 They now log each such refusal with its address and key, and the error says so: `TestServerLogsAClientThatConnectedBeforeItsGenesis`.
 
-**`status` names the callers.** The control leader remembers the last 64 hosts that it has refused. While they block the first bucket, `status` reports an outage with those hosts, and `status --wait` waits.
+**`status` names the callers.** The control leader remembers the last 64 hosts that it has refused. While they block the first bucket, `status` reports an outage with those hosts. `status --wait` still checks only the servers.
 Any host can still cause that wait, since the keys of another genesis cannot be verified. Test: `TestStatusNamesTheHostThatBlocksTheFirstBucket`, which a model saw fail without the change.

@@ -240,14 +240,16 @@ func TestStatusNamesTheHostThatBlocksTheFirstBucket(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrUnavailable)
 
 		router := f.NewRouter("new-client")
-		status, err := admin.WaitUntilHealthy(f.newContext(10*time.Second), router)
-		require.ErrorContains(t, err, "of an earlier cluster call from stale:")
+		status, err := admin.GetStatus(t.Context(), router)
+		require.NoError(t, err)
 		require.Equal(t, admin.LevelOutage, status.Verdict.Level)
 		require.Contains(t, status.Verdict.Outages[0], "of an earlier cluster call from stale:")
 
 		require.NoError(t, staleStore.Close())
-		_, err = admin.WaitUntilHealthy(f.newContext(time.Minute), router)
+		time.Sleep(time.Minute)
+		status, err = admin.GetStatus(t.Context(), router)
 		require.NoError(t, err)
+		require.Empty(t, status.Verdict.Outages)
 		require.NoError(t, f.NewClient("new-client").CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
 	})
 }

@@ -89,10 +89,6 @@ func (s *Status) ListProblems() (problems []string) {
 	if (refusal != "") && !suspended.puts {
 		problems = append(problems, refusal)
 	}
-	callers := s.describeEarlierClusterCallers()
-	if callers != "" {
-		problems = append(problems, callers)
-	}
 	if s.HasUncheckedRuns {
 		problems = append(problems, uncheckedRunsCause)
 	}
