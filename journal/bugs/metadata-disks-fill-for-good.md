@@ -24,7 +24,7 @@ compactions. A refused replica stays assigned to its server, and `drain` does no
 
 `TestSnapshotsLeaveTheReserveFree` and `TestSmallestMetadataDiskRecoversAfterDeletes`.
 
-## A burst of deletes with a small `cache_size`
+## A burst of deletes (open for a small `cache_size`)
 
 A simulation with a `cache_size` of 512 KiB once left a server full 3 minutes after all deletes, in 3 of 19 runs. It was repeated with objects of 4,000 bytes and
 64 or more concurrent deletes. On disks of 4 to 24 MiB, every server had space within 2 minutes. On disks of 40 MiB, whose store is much larger than its reserve,
@@ -41,24 +41,19 @@ of the object's size for a log entry of about 100 bytes. So a burst crossed the 
 | The same, with a measurement after each flush (kept) | 2 of 24 |
 | The same, with all deletes at once | 9 of 9 |
 
-**What remained.** The deletes that were already accepted when the delay started, including the 500 ms by which a follower may lag, could exceed the window.
-It was 4 times `cache_size`, and at most 1 GiB, which is about 260,000 such objects. Delaying deletes below the window too would stop the filling but start no compaction, and
-would block the remedy when another program has taken the space.
+**What remains.** The deletes that are already accepted when the delay starts, including the 500 ms by which a follower may lag, can exceed the window.
+It is 4 times `cache_size`, and at most 1 GiB, which is about 260,000 such objects. Delaying deletes below the window too would stop the filling but start no compaction, and
+would block the remedy when another program has taken the space. A complete fix admits a delete only against a budget of bytes that every voter has granted. It was not built.
 
 A budget of the leader alone was tried: while a shard is full, it admitted deletes for 8 memtables a second, each counted at `inline_limit`. A disk still filled in 3 of 3 runs
 with single deletes, and in 3 of 3 with `rm --recursive`. Each burst ended within a second, so the budget had hardly applied: evidently the shard no longer counted as full when it began.
 The budget must therefore hold at every space level. And one batch of 1,024 deletes can write 16 MiB, so clients must also split a batch that exceeds it.
 
-**Fix.** The window was sized by the largest compaction, which shrinks with `cache_size`, but the clients decide the size of a burst. The reserve is now that of the default cache for every size,
-as the manual had always said: twice the store, up to 4 GiB. Deletes write each object at most once more, so a store of up to 2 GiB has space for deleting all of it at once, with no delay at all.
-Only the thresholds change. No message or log entry does, and a refusal precedes the log.
+The default cache's reserve for every `cache_size` was built in 8373ac5f, and reverted. It has space for deleting all of a store of up to 2 GiB at once, and the burst filled no disk in 8 of 8 runs,
+with single deletes and with batches, against 0 of 4 before. But on real processes with a `cache_size` of 4 MiB, disks of 640 MiB refused puts with about 425 MiB free, so an upgrade would stop
+the puts of such a cluster. And a server with 200 MiB still counted as full 100 s after all objects were deleted. A smaller minimum for the reserve would only raise the size of the burst that fails.
 
-**Cost.** With a `cache_size` below 256 MiB, the reserve grows to that of the default, so puts are refused earlier.
-
-**Limit.** A larger store relies on the delay. It must take effect before accepted deletes have copied 1 GiB, which no test has exceeded. A budget of bytes that every voter grants would exclude that. It was not built:
-it needs a field in Raft's batches, and batches of deletes that a server can split.
-
-**Tests.** `TestSpaceIsMeasuredAfterEachFlush`, and `TestReserveCoversBurstOfDeletesWithSmallCache`. Without the larger reserve, that was seen to fail in 4 of 4 runs, with single deletes and with batches.
+`TestSpaceIsMeasuredAfterEachFlush` covers the fix, and `TestKnownIssueBurstOfDeletesFillsDisksWithSmallCache` the remainder.
 
 ## What failed
 

@@ -26,10 +26,8 @@ func (f *fixture) setFreeBytes(freeBytes int64, nodes ...*simcluster.Node) {
 }
 
 // putInlineObject records the object in f.contents if the put succeeds.
-func (f *fixture) putInlineObject() error { return f.putInlineObjectBelow("") }
-
-func (f *fixture) putInlineObjectBelow(prefix string) error {
-	key := prefix + rand.Text()
+func (f *fixture) putInlineObject() error {
+	key := rand.Text()
 	content := make([]byte, 4000)
 	rand.Read(content)
 	_, err := f.putContent(key, content, client.PutOptions{})

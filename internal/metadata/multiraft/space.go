@@ -18,9 +18,6 @@ const (
 	slackMemTableCount = 8
 	// compactionMemTableCount exceeds the size of L0 plus the base level, the input of the largest compaction.
 	compactionMemTableCount = 64
-	// maxBurstBytes bounds the inline objects whose deletes the reserve covers. Clients decide how many deletes are
-	// accepted before a delay takes effect, so it does not shrink with the memtables.
-	maxBurstBytes = compactionMemTableCount * DefaultMemTableBytes
 )
 
 // Space describes the file system of a host. Its zero value means that it is not known.
@@ -91,7 +88,7 @@ func (u diskUsage) computeCompactionOutputBytes() uint64 {
 // returns the space of both. See journal/metadata-space.md.
 func (u diskUsage) computeSpace() Space {
 	slackBytes := u.computeSlackBytes()
-	inputBytes := max(u.computeCompactionInputBytes(), min(u.storeBytes, maxBurstBytes))
+	inputBytes := u.computeCompactionInputBytes()
 	reserveBytes := slackBytes + u.unflushedBytes + 2*inputBytes + u.storeBytes/50
 	minCompactionBytes := u.computeFloorBytes() + u.computeCompactionOutputBytes()
 	settledFreeBytes := u.freeBytes + u.transientBytes
