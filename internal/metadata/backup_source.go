@@ -101,7 +101,7 @@ func (b *backupSource) confirmBackupPoint(
 	if err != nil {
 		return nil, err
 	}
-	err = b.lease.checkGenerationLease()
+	err = b.lease.requestPoll().waitForPoll(ctx)
 	if err != nil {
 		return nil, err
 	}

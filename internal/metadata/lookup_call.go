@@ -29,7 +29,9 @@ type lookupCall struct {
 	shard       *shardState
 	startTime   time.Time
 	isForwarded bool
-	lookups     []lookup
+	// poll runs beside each order, and precedes its reply.
+	poll    *generationPoll
+	lookups []lookup
 	// firstLookup saves an allocation in a call with one lookup.
 	firstLookup [1]lookup
 	unreadCount atomic.Int32
@@ -96,6 +98,7 @@ func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsReques
 // start prefers the claimed order, and then the provisional one if a client or the range guard can use the time of
 // the round.
 func (c *lookupCall) start() {
+	c.poll = c.server.lease.requestPoll()
 	c.provisionalRead = c.shard.beginRead()
 	c.claim = c.claimLeadership()
 	if c.claim != nil {
@@ -206,7 +209,7 @@ func (c *lookupCall) finishProvisionalRead(err error) {
 	c.checkSessions()
 }
 
-// checkSessions applies the guarded lookups to their read sessions, and continues in sendResults.
+// checkSessions applies the guarded lookups to their read sessions, and continues in awaitPolls.
 func (c *lookupCall) checkSessions() {
 	var guarded []rangeguard.Lookup
 	var indexes []int
@@ -218,7 +221,7 @@ func (c *lookupCall) checkSessions() {
 		}
 	}
 	if len(guarded) == 0 {
-		c.sendResults()
+		c.awaitPolls()
 		return
 	}
 	c.server.rangeGuard.CheckLookups(c.shard.id, guarded, func(err error) {
@@ -229,7 +232,7 @@ func (c *lookupCall) checkSessions() {
 		for guardedIndex, index := range indexes {
 			c.lookups[index].err = guarded[guardedIndex].Err
 		}
-		c.sendResults()
+		c.awaitPolls()
 	})
 }
 
@@ -265,8 +268,24 @@ func (s *Server) sendProvisionalReply(call *rpc.Call, spans []*protocol.LocatedS
 	call.SendProvisional(provisional)
 }
 
-// sendResults answers the call with rows that are known to be current, or with their claim.
-func (c *lookupCall) sendResults() {
+// awaitPolls continues in sendResults once the witnesses have confirmed the generation of the rows.
+func (c *lookupCall) awaitPolls() {
+	if c.lookups[0].request.WaitMs == 0 {
+		c.poll.runAfterPoll(c.sendResults)
+		return
+	}
+	latestPoll := c.server.lease.getLatestPoll()
+	c.poll.runAfterPoll(func(err error) {
+		latestPoll.runAfterPoll(func(latestErr error) { c.sendResults(cmp.Or(err, latestErr)) })
+	})
+}
+
+// sendResults answers the call with rows that are known to be current, or with their claim, unless pollErr is set.
+func (c *lookupCall) sendResults(pollErr error) {
+	if pollErr != nil {
+		c.call.Fail(pollErr)
+		return
+	}
 	if !c.isForwarded {
 		// The server that received a lookup from its client records and counts it.
 		request := c.lookups[0].request

@@ -79,7 +79,7 @@ func (s *Service) deleteBucket(
 	defer func() { s.reportRefusal(call, protocol.Method_DELETE_BUCKET, request, err) }()
 	err = s.authorizeChange(call.KeyID())
 	if err == nil {
-		err = s.options.CheckGenerationLease()
+		err = s.options.RequestGenerationPoll()(ctx)
 	}
 	if err != nil {
 		return nil, err

@@ -106,7 +106,7 @@ func handlePreparedChange[Request any, Pointer interface {
 			err = s.authorizeChange(call.KeyID())
 			// The other changes must remain possible while most servers are lost.
 			if (err == nil) && ((access == rpc.AccessKey) || (method == protocol.Method_CREATE_KEY)) {
-				err = s.options.CheckGenerationLease()
+				err = s.options.RequestGenerationPoll()(ctx)
 			}
 			if err != nil {
 				return nil, err
@@ -208,6 +208,7 @@ func (s *Service) receiveHeartbeat(
 }
 
 func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {
+	waitForPoll := s.options.RequestGenerationPoll()
 	readView := s.readView
 	if request.FollowsBucketChanges {
 		readView = s.readViewAfterBucketChanges
@@ -221,7 +222,7 @@ func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.
 		return nil, err
 	}
 	// Nodes and administrators need the map also while most servers are lost.
-	reply.IsGenerationUnconfirmed = s.isGenerationUnconfirmed(view)
+	reply.IsGenerationUnconfirmed = (waitForPoll(ctx) != nil) || (len(s.listEarlierClusterHosts(view)) > 0)
 	s.addClusterTime(reply, call, request.KnownEpoch)
 	return reply, nil
 }
