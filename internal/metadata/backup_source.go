@@ -101,7 +101,7 @@ func (b *backupSource) confirmBackupPoint(
 	if err != nil {
 		return nil, err
 	}
-	err = b.lease.requestPoll().waitForPoll(ctx)
+	err = b.lease.checkGenerationLease()
 	if err != nil {
 		return nil, err
 	}

@@ -29,9 +29,7 @@ type lookupCall struct {
 	shard       *shardState
 	startTime   time.Time
 	isForwarded bool
-	// poll runs beside each order, and precedes its reply.
-	poll    *generationPoll
-	lookups []lookup
+	lookups     []lookup
 	// firstLookup saves an allocation in a call with one lookup.
 	firstLookup [1]lookup
 	unreadCount atomic.Int32
@@ -98,7 +96,6 @@ func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsReques
 // start prefers the claimed order, and then the provisional one if a client or the range guard can use the time of
 // the round.
 func (c *lookupCall) start() {
-	c.poll = c.server.lease.requestPoll()
 	c.provisionalRead = c.shard.beginRead()
 	c.claim = c.claimLeadership()
 	if c.claim != nil {
@@ -209,7 +206,7 @@ func (c *lookupCall) finishProvisionalRead(err error) {
 	c.checkSessions()
 }
 
-// checkSessions applies the guarded lookups to their read sessions, and continues in awaitPolls.
+// checkSessions applies the guarded lookups to their read sessions, and continues in sendResults.
 func (c *lookupCall) checkSessions() {
 	var guarded []rangeguard.Lookup
 	var indexes []int
@@ -221,7 +218,7 @@ func (c *lookupCall) checkSessions() {
 		}
 	}
 	if len(guarded) == 0 {
-		c.awaitPolls()
+		c.sendResults()
 		return
 	}
 	c.server.rangeGuard.CheckLookups(c.shard.id, guarded, func(err error) {
@@ -232,7 +229,7 @@ func (c *lookupCall) checkSessions() {
 		for guardedIndex, index := range indexes {
 			c.lookups[index].err = guarded[guardedIndex].Err
 		}
-		c.awaitPolls()
+		c.sendResults()
 	})
 }
 
@@ -268,24 +265,8 @@ func (s *Server) sendProvisionalReply(call *rpc.Call, spans []*protocol.LocatedS
 	call.SendProvisional(provisional)
 }
 
-// awaitPolls continues in sendResults once the witnesses have confirmed the generation of the rows.
-func (c *lookupCall) awaitPolls() {
-	if c.lookups[0].request.WaitMs == 0 {
-		c.poll.runAfterPoll(c.sendResults)
-		return
-	}
-	latestPoll := c.server.lease.getLatestPoll()
-	c.poll.runAfterPoll(func(err error) {
-		latestPoll.runAfterPoll(func(latestErr error) { c.sendResults(cmp.Or(err, latestErr)) })
-	})
-}
-
-// sendResults answers the call with rows that are known to be current, or with their claim, unless pollErr is set.
-func (c *lookupCall) sendResults(pollErr error) {
-	if pollErr != nil {
-		c.call.Fail(pollErr)
-		return
-	}
+// sendResults answers the call with rows that are known to be current, or with their claim.
+func (c *lookupCall) sendResults() {
 	if !c.isForwarded {
 		// The server that received a lookup from its client records and counts it.
 		request := c.lookups[0].request

@@ -60,5 +60,5 @@ func (o *firstOpen) finishStep() {
 		o.call.call.Fail(o.copyErr)
 		return
 	}
-	o.call.awaitPolls()
+	o.call.sendResults()
 }

@@ -14,7 +14,6 @@ import (
 type proposalScheduler struct {
 	proposer  *commandProposer
 	proposals *admission.ProcessorQueue
-	lease     *generationLease
 	// recordRead is Server.recordRead.
 	recordRead func(_ *protocol.Caller, action string, _ protocol.BucketID, key string, _ *protocol.Object) error
 
@@ -24,14 +23,13 @@ type proposalScheduler struct {
 // scheduleRequest does not block. It answers call once request has been applied or refused.
 func (s *proposalScheduler) scheduleRequest(call *rpc.Call, request *protocol.ProposeRequest) {
 	shards := s.proposer.shards
-	reply := s.prepareReply(call, request.Command)
 	endWait := shards.monitorShards(s.proposer.host, call, request.ShardId)
 	answer := func(result *protocol.CommandResult, err error) {
 		if err == nil {
 			shards[request.ShardId].recordProgress()
 		}
 		endWait(err)
-		reply(result, err)
+		sendReply(call, result, err)
 	}
 	command := request.Command
 	condition := cmp.Or(command.GetCommit().GetCondition(), command.GetDelete().GetCondition())
@@ -47,28 +45,6 @@ func (s *proposalScheduler) scheduleRequest(call *rpc.Call, request *protocol.Pr
 		propose:         func(done resultFunction) { s.proposer.proposeRequest(request, done) },
 		reply:           answer,
 	})
-}
-
-// prepareReply returns the function that answers call. For a client's command, it starts a generationPoll, for which
-// that answer waits.
-func (s *proposalScheduler) prepareReply(call *rpc.Call, command *protocol.Command) resultFunction {
-	if (selectPermission(command) == 0) && !command.IsBatch() {
-		return func(result *protocol.CommandResult, err error) { sendReply(call, result, err) }
-	}
-	poll := s.lease.requestPoll()
-	return func(result *protocol.CommandResult, err error) {
-		if isIndependentOfReplicas(err) {
-			call.Fail(err)
-			return
-		}
-		poll.runAfterPoll(func(pollErr error) {
-			if pollErr != nil {
-				call.Fail(protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "%v", pollErr))
-				return
-			}
-			sendReply(call, result, err)
-		})
-	}
 }
 
 // queueProposal proposes request once it has a slot in the proposal queue, and calls answer.

@@ -131,8 +131,8 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		transport: raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
 		done:      make(chan struct{}),
 		announcer: announcer{changed: make(chan struct{}, 1)},
+		lease:     &generationLease{clock: options.Clock},
 	}
-	s.lease = newGenerationLease(options.Clock, options.Router, func() uint64 { return s.member.GetAppliedEpoch() })
 	s.links = &linkMonitor{router: options.Router, pool: s.transport.pool, logger: options.Logger}
 	s.links.steal.readTimes = options.ReadProcessorTimes
 	s.lookupQueue.wakeUp.L = &s.lookupQueue.mutex
@@ -220,8 +220,8 @@ func (s *Server) run() error {
 	s.controlService = control.Start(control.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
 		ReadRecentTime: s.options.Clock.ReadRecentTime, RefreshExpiredClock: s.options.Agent.RefreshExpiredClock,
-		RequestGenerationPoll: func() func(context.Context) error { return s.lease.requestPoll().waitForPoll },
-		OnRefusal:             s.recordRefusedChange, Witnesses: s.options.Agent.GetWitnessClient(),
+		CheckGenerationLease: s.lease.checkGenerationLease, Witnesses: s.options.Agent.GetWitnessClient(),
+		OnRefusal: s.recordRefusedChange,
 		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer s.controlService.Close()
@@ -243,7 +243,10 @@ func (s *Server) run() error {
 	s.workers.Go(s.runListingCompactions)
 	s.workers.Go(s.rangeGuard.Run)
 	s.startLookupForwarding()
-	s.workers.Go(func() { s.lease.runPolls(s.ctx, s.options.Agent.GetWitnessClient(), s.host.StoreID()) })
+	s.workers.Go(func() {
+		witnesses := s.options.Agent.GetWitnessClient()
+		s.lease.runLeaseRenewals(s.ctx, witnesses, s.options.Router, s.host.StoreID(), s.member.GetAppliedEpoch)
+	})
 	s.registerHandlers()
 	s.registerBackupHandlers(nodeID)
 	s.workers.Go(func() { s.announcer.runAnnouncements(s.ctx, s.options.Server) })
@@ -281,7 +284,7 @@ func (s *Server) createComponents() {
 	}
 	s.ticker.proposeCommand = s.proposer.proposeCommand
 	s.scheduler = &proposalScheduler{
-		proposer: s.proposer, proposals: &s.proposals, recordRead: s.recordRead, lease: s.lease,
+		proposer: s.proposer, proposals: &s.proposals, recordRead: s.recordRead,
 	}
 	s.deleter = &fragmentDeleter{
 		ctx: s.ctx, workers: &s.workers, host: s.host, router: router, shards: s.shards, guard: s.deletionGuard,
@@ -310,18 +313,18 @@ func (s *Server) registerHandlers() {
 	rpc.HandleAsync(server, protocol.Method_REPORT_REFUSAL, rpc.AccessKey, s.handleReportRefusal)
 	s.rangeGuard.RegisterHandlers(server)
 	rpc.Handle(server, protocol.Method_RAFT_SNAPSHOT, rpc.AccessNode, trackHandler(s, s.handleRaftSnapshot))
-	rpc.HandleCancellable(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, confirmQuery(s, s.handleListObjects))
-	rpc.HandleCancellable(server, protocol.Method_LIST_VERSIONS, rpc.AccessKey, confirmQuery(s, s.handleListVersions))
+	rpc.HandleCancellable(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleListObjects))
+	rpc.HandleCancellable(server, protocol.Method_LIST_VERSIONS, rpc.AccessKey, trackHandler(s, s.handleListVersions))
 	rpc.HandleCancellable(server, protocol.Method_WATCH_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleWatchObjects))
-	rpc.HandleCancellable(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, confirmQuery(s, s.handleListUploads))
-	rpc.Handle(server, protocol.Method_GET_BUCKET_USAGE, rpc.AccessKey, confirmQuery(s, s.handleGetBucketUsage))
-	rpc.HandleCancellable(server, protocol.Method_LIST_MEMBERS, rpc.AccessKey, confirmQuery(s, s.handleListMembers))
+	rpc.HandleCancellable(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListUploads))
+	rpc.Handle(server, protocol.Method_GET_BUCKET_USAGE, rpc.AccessKey, trackHandler(s, s.handleGetBucketUsage))
+	rpc.HandleCancellable(server, protocol.Method_LIST_MEMBERS, rpc.AccessKey, trackHandler(s, s.handleListMembers))
 	rpc.HandleCancellable(server, protocol.Method_LIST_RUN_UPLOADS, rpc.AccessKey,
-		confirmQuery(s, s.handleListRunUploads))
-	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, confirmQuery(s, s.handleListParts))
-	rpc.HandleCancellable(server, protocol.Method_READ_FENCES, rpc.AccessKey, confirmQuery(s, s.handleReadFences))
-	rpc.HandleCancellable(server, protocol.Method_LOOKUP_BATCH, rpc.AccessKey, confirmQuery(s, s.handleLookupBatch))
-	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, confirmQuery(s, s.handleGetOutcome))
+		trackHandler(s, s.handleListRunUploads))
+	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
+	rpc.HandleCancellable(server, protocol.Method_READ_FENCES, rpc.AccessKey, trackHandler(s, s.handleReadFences))
+	rpc.HandleCancellable(server, protocol.Method_LOOKUP_BATCH, rpc.AccessKey, trackHandler(s, s.handleLookupBatch))
+	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))
 	rpc.Handle(server, protocol.Method_LIST_NONEMPTY_BUCKETS, rpc.AccessNode,
 		trackHandler(s, s.handleListNonemptyBuckets))
 	rpc.Handle(server, protocol.Method_GET_VERDICTS, rpc.AccessNode, trackHandler(s, s.handleGetVerdicts))
@@ -361,20 +364,6 @@ func trackHandler[Request any](
 		response, err := handle(ctx, call, request)
 		return response, multiraft.ConvertReadError(err)
 	}
-}
-
-// confirmQuery is trackHandler for a client's query, whose answer also waits for a generationPoll.
-func confirmQuery[Request any](
-	s *Server, handle func(context.Context, *rpc.Call, *Request) (rpc.Message, error),
-) func(context.Context, *rpc.Call, *Request) (rpc.Message, error) {
-	return trackHandler(s, func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
-		poll := s.lease.requestPoll()
-		response, err := handle(ctx, call, request)
-		if isIndependentOfReplicas(err) {
-			return nil, err
-		}
-		return response, cmp.Or(poll.waitForPoll(ctx), err)
-	})
 }
 
 func sendReply(call *rpc.Call, response rpc.Message, err error) {

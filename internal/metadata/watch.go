@@ -32,8 +32,6 @@ type watchQuery struct {
 	call    *rpc.Call
 	request *protocol.WatchObjectsRequest
 	filter  changelog.Filter
-	// poll precedes each reply.
-	poll *generationPoll
 	// changeLog has every key that filter matches.
 	changeLog *changelog.Log
 	// scope holds the keys that the caller may read. checkAccess sets it.
@@ -63,14 +61,13 @@ func (s *Server) handleWatchObjects(
 	if err != nil {
 		return nil, err
 	}
-	q.poll = s.lease.requestPoll()
 	run := q.streamEvents
 	if request.SkipsExisting {
 		run = q.skipExisting
 	}
 	err = run(ctx)
 	if err == nil {
-		err = q.checkResponse(ctx)
+		err = q.checkResponse()
 	}
 	if err != nil {
 		return nil, err
@@ -79,15 +76,8 @@ func (s *Server) handleWatchObjects(
 }
 
 // checkResponse precedes each reply, partial or final.
-func (q *watchQuery) checkResponse(ctx context.Context) error {
-	err := q.poll.waitForPoll(ctx)
-	if (err == nil) && (len(q.response.Events) > 0) {
-		err = q.server.lease.getLatestPoll().waitForPoll(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	err = checkListedManifests(q.server.options.Router.View(), q.response.Events)
+func (q *watchQuery) checkResponse() error {
+	err := checkListedManifests(q.server.options.Router.View(), q.response.Events)
 	if err != nil {
 		return err
 	}
@@ -188,7 +178,7 @@ func (q *watchQuery) streamEvents(ctx context.Context) error {
 		if (err != nil) || !q.acceptsPartialReply() {
 			return err
 		}
-		err = q.checkResponse(ctx)
+		err = q.checkResponse()
 		if err != nil {
 			return err
 		}

@@ -79,7 +79,7 @@ func (s *Service) deleteBucket(
 	defer func() { s.reportRefusal(call, protocol.Method_DELETE_BUCKET, request, err) }()
 	err = s.authorizeChange(call.KeyID())
 	if err == nil {
-		err = s.options.RequestGenerationPoll()(ctx)
+		err = s.options.CheckGenerationLease()
 	}
 	if err != nil {
 		return nil, err

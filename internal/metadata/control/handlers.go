@@ -106,7 +106,7 @@ func handlePreparedChange[Request any, Pointer interface {
 			err = s.authorizeChange(call.KeyID())
 			// The other changes must remain possible while most servers are lost.
 			if (err == nil) && ((access == rpc.AccessKey) || (method == protocol.Method_CREATE_KEY)) {
-				err = s.options.RequestGenerationPoll()(ctx)
+				err = s.options.CheckGenerationLease()
 			}
 			if err != nil {
 				return nil, err
@@ -208,7 +208,6 @@ func (s *Service) receiveHeartbeat(
 }
 
 func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {
-	waitForPoll := s.options.RequestGenerationPoll()
 	readView := s.readView
 	if request.FollowsBucketChanges {
 		readView = s.readViewAfterBucketChanges
@@ -222,7 +221,7 @@ func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.
 		return nil, err
 	}
 	// Nodes and administrators need the map also while most servers are lost.
-	reply.IsGenerationUnconfirmed = (waitForPoll(ctx) != nil) || (len(s.listEarlierClusterHosts(view)) > 0)
+	reply.IsGenerationUnconfirmed = s.isGenerationUnconfirmed(view)
 	s.addClusterTime(reply, call, request.KnownEpoch)
 	return reply, nil
 }

@@ -37,9 +37,8 @@ type Options struct {
 	ReadRecentTime func() (now time.Time, isRecent bool)
 	// RefreshExpiredClock is required with ReadRecentTime. It blocks for one attempt to make that succeed.
 	RefreshExpiredClock func()
-	// RequestGenerationPoll returns a function that waits for the witnesses. That fails if a recovery may have replaced
-	// this server's replicas before the request.
-	RequestGenerationPoll func() (waitForPoll func(context.Context) error)
+	// CheckGenerationLease fails while a recovery may have replaced this server's replicas.
+	CheckGenerationLease func() error
 	// OnRefusal, which may be nil, receives each change that the caller had no permission for. It must not block.
 	OnRefusal  func(*protocol.AuditedChange)
 	Logger     *slog.Logger
