@@ -31,6 +31,8 @@ type generationLease struct {
 	clock *agent.Clock
 	// confirmedAt is the start of the latest poll that revealed no unapplied recovery, or nil.
 	confirmedAt atomic.Pointer[leaseTime]
+	// needsTunnels means that the polls have had a quorum only through tunnels for the duration of a lease.
+	needsTunnels atomic.Bool
 }
 
 // leaseTime is a reading of both of the machine's clocks.
@@ -62,11 +64,18 @@ func (l *generationLease) checkGenerationLease() error {
 	return errGenerationUnconfirmed
 }
 
+// hasDirectLease selects the servers that should lead. Administrative changes and the witnesses' transfers use no
+// tunnels.
+func (l *generationLease) hasDirectLease() bool {
+	return (l.checkGenerationLease() == nil) && !l.needsTunnels.Load()
+}
+
 // runLeaseRenewals polls the witnesses whenever the lease has leaseRenewalAge.
 func (l *generationLease) runLeaseRenewals(
 	ctx context.Context, witnesses *witness.Client, router *routing.Router, storeID uint64,
 	getAppliedEpoch func() uint64,
 ) {
+	var directPollTime time.Time
 	for retryIndex := 0; ctx.Err() == nil; {
 		age := l.computeLeaseAge()
 		if age < leaseRenewalAge {
@@ -79,6 +88,10 @@ func (l *generationLease) runLeaseRenewals(
 		err := witnesses.FetchMapsForLease(pollCtx, storeID)
 		cancel()
 		if (err == nil) && !router.View().HasRecoveryAfter(getAppliedEpoch()) {
+			if witnesses.HasDirectQuorum() {
+				directPollTime = time.Now()
+			}
+			l.needsTunnels.Store(time.Since(directPollTime) >= clustermap.GenerationLease)
 			l.confirmedAt.Store(&startTime)
 			continue
 		}

@@ -197,7 +197,7 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 		SaveTermStarts:    s.saveStartOfTerm,
 		IsStoreListed:     s.isStoreListed,
 		Witnesses:         raftWitnesses{s.options.Agent.GetWitnessClient(), s.options.Router},
-		HasLease:          func() bool { return s.lease.checkGenerationLease() == nil },
+		HasLease:          s.lease.hasDirectLease,
 		IsDegraded:        s.links.isDegraded,
 		IsSlow:            func(id protocol.NodeID) bool { return s.options.Router.View().Node(id).GetIsSlow() },
 		GetRevision:       func() uint32 { return s.options.Router.View().Settings().GetEffectiveRevision() },
@@ -271,7 +271,7 @@ func (s *Server) createComponents() {
 	s.shards = s.shardStates.listStates(router.View().Settings().ShardCount)
 	s.space = newSpaceGuard(s.host, router, s.shards)
 	s.usage = &usageReader{host: s.host, router: router, shards: s.shards}
-	s.deletionGuard = newDeletionGuard(router, func() error { return witnesses.FetchMaps(s.ctx) })
+	s.deletionGuard = newDeletionGuard(router, func() error { return witnesses.FetchMapsForLeader(s.ctx) })
 	s.termStarts = &termStartSaver{
 		ctx: s.ctx, host: s.host, router: router, witnesses: witnesses, shards: s.shards,
 		getAppliedEpoch: s.member.GetAppliedEpoch,

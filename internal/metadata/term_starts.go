@@ -150,7 +150,7 @@ func (t *termStartSaver) saveTermStartBatch(batch witness.TermStartSet, appliedE
 	if err != nil {
 		return err
 	}
-	err = t.witnesses.FetchMapsForElection(t.ctx)
+	err = t.witnesses.FetchMapsForLeader(t.ctx)
 	if err != nil {
 		return err
 	}

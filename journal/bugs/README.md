@@ -266,6 +266,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A replaced generation deleted fragments behind a partition](isolated-generation-deletes-fragments.md)
 - [Metadata servers that were cut off together renewed each other's lease](isolated-servers-renew-each-other.md)
 - [The generation lease refuses reads within the boundary of P1 (open)](lease-refuses-reads.md)
+- [An accepted maintenance stopped every request beside failed links](lease-needs-direct-links.md)
 - [A starting metadata server could panic in its lease renewal](lease-renewal-panics.md)
 - [A server that missed `recover` answered "bucket not found"](leftover-server-serves-empty-map.md)
 - [Added metadata servers formed a second cluster](readded-initial-servers.md)

@@ -107,7 +107,7 @@ type poll struct {
 	gracePeriod time.Duration
 	// acceptsUnnamedAnswers is for a method whose answer has no node name in v0.4.0.
 	acceptsUnnamedAnswers bool
-	// usesTunnels is set for what an election needs. The lease uses none, so a server without links hands over.
+	// usesTunnels is set for what a shard needs to elect a leader and to serve.
 	usesTunnels bool
 }
 

@@ -10,17 +10,25 @@ import (
 // FetchMaps installs the later maps of a quorum. The router then has every recovered map that a ballot had decided
 // when the call began. The router must have a map.
 func (c *Client) FetchMaps(ctx context.Context) error {
+	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS}, 0)
+}
+
+// FetchMapsForLease is FetchMapsForLeader for the generation lease of a store, which a later recovery learns of.
+func (c *Client) FetchMapsForLease(ctx context.Context, leaseStoreID uint64) error {
+	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS, usesTunnels: true}, leaseStoreID)
+}
+
+// FetchMapsForLeader is FetchMaps for a metadata server, whose own links to the witnesses may have failed.
+func (c *Client) FetchMapsForLeader(ctx context.Context) error {
 	return c.FetchMapsForLease(ctx, 0)
 }
 
-// FetchMapsForLease is FetchMaps for the generation lease of a store, which a later recovery learns of.
-func (c *Client) FetchMapsForLease(ctx context.Context, leaseStoreID uint64) error {
-	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS}, leaseStoreID)
-}
-
-// FetchMapsForElection is FetchMaps for a new leader, whose own links to the witnesses may have failed.
-func (c *Client) FetchMapsForElection(ctx context.Context) error {
-	return c.pollMaps(ctx, poll{method: protocol.Method_GET_WITNESS, usesTunnels: true}, 0)
+// HasDirectQuorum reports whether a quorum is responsive without tunnels. It is current only after a poll.
+func (c *Client) HasDirectQuorum() bool {
+	view := c.router.View()
+	return view.IsWitnessQuorum(clustermap.BasicQuorum, func(nodeID protocol.NodeID) bool {
+		return c.router.Pool().IsResponsive(c.getAddress(view.Node(nodeID)))
+	})
 }
 
 // SaveMap succeeds once every later recovery of the control group finds the committed map at epoch.
