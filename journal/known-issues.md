@@ -39,11 +39,11 @@ If the control group survives such a failure, it marks the term starts as lost u
 
 ## A pause of all clocks
 
-The paused servers have the same state as servers that lost the witnesses a moment ago. Only a message from outside can tell them apart. These options were compared on paper.
+The paused servers have the same state as servers that lost the witnesses a moment ago. Only a message from outside can tell them apart. The first option was [built and measured](bugs/suspended-server-keeps-lease.md#a-poll-for-each-answer), and the others were compared on paper.
 
 | Option | Verdict |
 |---|---|
-| A poll of the witnesses for each round of reads and commits | Complete. But each get takes another round trip, and eight servers would answer every metadata server's rounds, which the witness group was built to avoid. |
+| A poll of the witnesses for each round of reads and commits | Complete. But it doubled the fleet's median get, and failed two overload tests. |
 | The same only while a voter is absent | A read would wait for the slowest voter to learn that, and a restore from a backup replaces all voters. |
 | End the lease at the first failed poll | 3.5 s instead of 5 s, while one slow poll would stop a healthy cluster. |
 | The client's time in each request, which forces a poll if it is beyond the lease | It covers clients with right clocks. But one client with a wrong clock then causes the load of the first option. |
