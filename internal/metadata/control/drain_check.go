@@ -15,15 +15,11 @@ func (d *draft) checkDrain(node *protocol.Node, disks []*protocol.Disk, observed
 	if node.GetRole() == protocol.Role_ROLE_GATEWAY {
 		return nil
 	}
-	// What is lost needs a new location whether or not it is drained, and what is down takes no puts anyway.
+	// What is lost needs a new location whether or not it is drained.
 	before := d.getLayout(d.Settings, observed).omit(
 		func(other *protocol.Node) bool { return (other == node) && (node.State == stateLost) },
 		func(disk *protocol.Disk) bool { return (disk.State == stateLost) && slices.Contains(disks, disk) },
 	)
-	before.isUnwritable = map[protocol.DiskID]bool{}
-	for _, disk := range disks {
-		before.isUnwritable[disk.Id] = d.isDiskDown(disk)
-	}
 	after := before.omit(
 		func(other *protocol.Node) bool { return other == node },
 		func(disk *protocol.Disk) bool { return slices.Contains(disks, disk) },

@@ -387,7 +387,17 @@ func TestCommandsThatEndTheSurvivalOfAZoneAreRefused(t *testing.T) {
 	m = newLayoutFixture(t, 4, 2, "aaabbbccc", "abc")
 	require.ErrorContains(t, drainFirstServer(m), "puts would not survive the loss of a zone")
 	m.changeDraft(func(d *draft) { d.findNode("storage-1").IsDown = true })
-	require.NoError(t, drainFirstServer(m), "a server that is down takes no puts anyway")
+	require.ErrorContains(t, drainFirstServer(m), "puts would not survive the loss of a zone", "the server may return")
+	m.changeDraft(func(d *draft) {
+		node := d.findNode("storage-1")
+		node.State = stateLost
+		for _, disk := range d.Disks {
+			if disk.NodeId == node.Id {
+				disk.State = stateLost
+			}
+		}
+	})
+	require.NoError(t, drainFirstServer(m))
 }
 
 func TestDrainReliesOnNoServerThatIsDown(t *testing.T) {
