@@ -84,7 +84,7 @@ type batch struct {
 	tracker   *tracker
 	zones     *zoneMonitor
 	startedAt time.Time
-	// progressTime is the start of the timeout. It equals startedAt unless isPartOfJob.
+	// progressTime is the start of the timeout. It follows the signs of progress in progress.go.
 	progressTime time.Time
 	// transferTime is that of the latest recordLinkProgress, or nil.
 	transferTime atomic.Pointer[time.Time]
@@ -155,7 +155,7 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 	request.Deadline = b.deadline
 	request.CallLog = b.callLog
 	request.TransferBytes = b.requestBytes
-	if b.isPartOfJob {
+	if b.isPartOfJob || (b.requestBytes >= minProgressBytes) {
 		request.OnProgress, request.SlowCalls = b.recordLinkProgress, &b.slowCalls
 	}
 	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) {

@@ -2,7 +2,7 @@ package stripeio
 
 // A saturated cluster or a slow link must delay a job, not fail it. So the timeout of a job's operation counts from the
 // latest sign that it waits in a queue: a refusal with OVERLOADED, a late answer to a request of about its own age, or
-// bytes that a slow link transfers for it.
+// bytes that a slow link transfers for it. The last also holds for the large fragments of a single object.
 
 import (
 	"cmp"
@@ -17,6 +17,8 @@ const (
 	minQueuedLatency = time.Second
 	// An operation ends after maxTimeoutCount timeouts without a transfer, since the queue of a hung disk stays full.
 	maxTimeoutCount = 10
+	// minProgressBytes spares small puts and gets one allocation for each fragment.
+	minProgressBytes = 64 << 10
 )
 
 // queuedAnswer is the immutable record of a successful request with at least minQueuedLatency.

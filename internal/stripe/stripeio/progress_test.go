@@ -85,10 +85,18 @@ func TestJobWaitsWhileRequestsOfItsAgeAreAnswered(t *testing.T) {
 
 // Each fragment takes several timeouts, and none is complete before the others nearly are.
 func TestJobWaitsWhileSlowLinkTransfersBytes(t *testing.T) {
+	requireTransfersOnSlowLink(t, admission.WithoutQueueBound)
+}
+
+func TestSingleObjectWaitsWhileSlowLinkTransfersBytes(t *testing.T) {
+	requireTransfersOnSlowLink(t, func(ctx context.Context) context.Context { return ctx })
+}
+
+func requireTransfersOnSlowLink(t *testing.T, deriveContext func(context.Context) context.Context) {
 	runWithServers(t, func(f *fixture) {
 		const stripeBytes, bytesPerSecond = 8 << 20, 256 << 10
 		f.transfer.Timeout = 3 * time.Second
-		ctx := admission.WithoutQueueBound(f.t.Context())
+		ctx := deriveContext(f.t.Context())
 		for index := range f.failures {
 			f.network.SetBandwidth("client", getHostName(protocol.NodeID(index+1)), bytesPerSecond)
 			f.network.SetBandwidth(getHostName(protocol.NodeID(index+1)), "client", bytesPerSecond)
