@@ -222,13 +222,14 @@ func (m *Mirror) compareAll(ctx context.Context, outlastsOutages bool) error {
 	return d.finishItems(ctx)
 }
 
-// retryProblems processes the keys whose problem another key's copy or a delete may have resolved.
+// retryProblems processes the keys whose problem the copy of another key or of their run, or a delete,
+// may have resolved.
 func (m *Mirror) retryProblems(ctx context.Context) error {
 	d := m.newDispatcher(ctx, false)
 	hasDeleted := m.GetStatus().DeletedObjectCount > 0
 	for _, it := range m.status.selectProblems(func(p *problem) bool {
-		return hasDeleted || errors.Is(p.err, errImmutableCopy) || errors.Is(p.err, errListedFile) ||
-			errors.Is(p.err, errRunIncomplete)
+		return hasDeleted || isRace(p.err) || isOutage(p.err) || errors.Is(p.err, errImmutableCopy) ||
+			errors.Is(p.err, errListedFile) || errors.Is(p.err, errRunIncomplete)
 	}) {
 		d.addItem(it)
 	}

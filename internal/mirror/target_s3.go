@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
@@ -37,8 +38,9 @@ type s3Target struct {
 	// bucketURL and signingKey serve putDirectly.
 	bucketURL  url.URL
 	signingKey atomic.Pointer[awssign.SigningKey]
-	// requestSlots bounds the small requests in flight, and partBudget the bytes of the parts in memory.
-	requestSlots, partBudget *semaphore.Weighted
+	// requestWindow bounds the small requests in flight, and partBudget the bytes of the parts in memory.
+	requestWindow *admission.TransferWindow
+	partBudget    *semaphore.Weighted
 	// isProbed is set by the first put that createObject repeats.
 	isProbed atomic.Bool
 	// keepsLeadingSlash is set once checkLeadingSlash has succeeded.
@@ -54,10 +56,15 @@ func (t *s3Target) Close() error {
 // forEachRequest calls send for the indexes below count concurrently, until it fails.
 func (t *s3Target) forEachRequest(parent context.Context, count int, send func(context.Context, int) error) error {
 	group, ctx := errgroup.WithContext(parent)
-	for index := 0; (index < count) && (t.requestSlots.Acquire(ctx, 1) == nil); index++ {
+	for index := range count {
+		endRequest, err := t.requestWindow.StartTransfer(ctx, 1)
+		if err != nil {
+			break
+		}
 		group.Go(func() error {
-			defer t.requestSlots.Release(1)
-			return send(ctx, index)
+			err := send(ctx, index)
+			endRequest(err)
+			return err
 		})
 	}
 	err := group.Wait()

@@ -22,14 +22,17 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
 const (
-	// maxS3RequestCount bounds the requests without a part that are in flight. Each needs a connection.
-	maxS3RequestCount = 1024
-	maxDiscardedBytes = 4 << 10
+	// The number of requests without a part that are in flight follows the link. Each needs a connection.
+	minS3RequestCount, maxS3RequestCount = 16, 1024
+	// descriptorsPerS3Request leaves the rest of the process's limit to the parts and the source.
+	descriptorsPerS3Request = 4
+	maxDiscardedBytes       = 4 << 10
 	// writeBufferBytes holds the headers and the content of a small put, which then are one TLS record and one write.
 	writeBufferBytes = 16 << 10
 	abortTimeout     = 2 * time.Second
@@ -62,9 +65,10 @@ func NewS3Target(config S3Config) (Target, error) {
 	if err != nil {
 		return nil, err
 	}
+	maxRequestCount := int64(min(1+objectio.GetDescriptorLimit()/descriptorsPerS3Request, maxS3RequestCount))
 	t := &s3Target{
-		transport: transport, config: config,
-		requestSlots: semaphore.NewWeighted(maxS3RequestCount), partBudget: semaphore.NewWeighted(partBudgetBytes),
+		transport: transport, config: config, partBudget: semaphore.NewWeighted(partBudgetBytes),
+		requestWindow: admission.NewTransferWindow(min(minS3RequestCount, maxRequestCount), maxRequestCount),
 	}
 	credentials := aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey}
 	t.client = s3.New(s3.Options{

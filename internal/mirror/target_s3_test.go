@@ -209,6 +209,45 @@ func TestThrottledS3StoreOnlyDelaysMirror(t *testing.T) {
 	})
 }
 
+// The store answers 20 requests a second, as behind a slow link.
+func TestRequestsToS3StoreFollowItsRate(t *testing.T) {
+	runWithSites(t, func(_ *testing.T, source, target *site) {
+		const fileCount, requestsPerSecond = 600, 20
+		files := map[string]string{}
+		for index := range fileCount {
+			files[fmt.Sprint(index)] = "1"
+		}
+		directory := source.publishFiles("run", files)
+		limiter := rate.NewLimiter(requestsPerSecond, 1)
+		target.s3Timeout = 3 * time.Second
+		target.interceptRequests(func(*http.Request) int {
+			time.Sleep(limiter.Reserve().Delay())
+			return 0
+		})
+		requireCatchUp(source, target, mirror.Options{})
+		target.requireRun("run", directory)
+	})
+}
+
+func TestFileThatItsRunHasCopiedIsNoProblem(t *testing.T) {
+	runWithSites(t, func(_ *testing.T, source, target *site) {
+		source.publishFiles("run", map[string]string{"file": "1"})
+		startTime := time.Now()
+		target.interceptRequests(func(request *http.Request) int {
+			// The file's own batch fails, before its run copies it.
+			if strings.Contains(request.URL.String(), "manifest") {
+				time.Sleep(10 * time.Second)
+			}
+			isPut := (request.Method == http.MethodPut) && strings.HasSuffix(request.URL.Path, "/file")
+			if isPut && (time.Since(startTime) < 5*time.Second) {
+				return http.StatusPreconditionFailed
+			}
+			return 0
+		})
+		requireCatchUp(source, target, mirror.Options{})
+	})
+}
+
 // stalledReplyConnection passes no byte of a reply from stalledText on, until it is closed.
 type stalledReplyConnection struct {
 	net.Conn

@@ -445,6 +445,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Zones and racks
 
+- [A drain that needs `--force` was accepted while its server rebooted](drain-of-rebooting-server.md)
 - [A late commit ended the survival of a zone that `status` had promised](zone-survival-omits-staged-put.md)
 - [One stall of a distant zone concentrated all later stripes](distant-zone-stays-silent.md)
 - [Status overstated the survival of a rack that was changing its zone](rack-in-two-zones.md)
@@ -552,6 +553,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Connections and overload
 
+- [A single `get` timed out on a link that kept delivering bytes](get-times-out-on-slow-link.md)
 - [A nearly full bucket slowed the other buckets of its gateway](quota-wait-shrinks-windows.md)
 - [Behind a TCP load balancer, one client closed the connections of others](balancer-shares-anonymous-budget.md)
 - [A put waited 5 s for a paused server after its hedge had failed](failed-hedge-stalls-put.md)
@@ -615,6 +617,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Mirroring
 
+- [A mirror to S3 failed on a slow link, or with 1,024 descriptors](mirror-opens-too-many-connections.md)
 - [A run was never mirrored to MinIO beside one with a longer name](minio-listing-ends-early.md)
 - [A mirror replaced the only copy of a version that a recovery had lost](mirror-overwrites-lost-version.md)
 - [A run that was failed back was never deleted or replaced](mirror-keeps-failed-back-run.md)

@@ -70,3 +70,6 @@ func (r *packReaders) readMembers(ctx context.Context, memberCount int, read fun
 	}
 	return group.Wait()
 }
+
+// GetDescriptorLimit returns the number of file descriptors that the process may open.
+func GetDescriptorLimit() int { return rpc.GetDescriptorLimit() }

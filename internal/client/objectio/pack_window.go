@@ -21,8 +21,6 @@ const (
 	// most one part in bufferReuseCount in flight, or minReusedWindowBytes.
 	bufferReuseCount     = 4
 	minReusedWindowBytes = 4 << 20
-	// A window grows faster while it holds less than the link delivers in targetRoundDuration.
-	targetRoundDuration = 2 * time.Second
 )
 
 // PackWindow bounds the bytes of the packs that one caller has in flight, and so their size. On a slow link, full
@@ -207,7 +205,7 @@ func (w *PackWindow) releaseWeight(weight int, duration time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	limitBytes := minPackWindowBytes + w.extraBytes
-	growthBytes := w.meter.RecordDelivery(int64(weight), int64(limitBytes), duration, targetRoundDuration)
+	growthBytes := w.meter.RecordDelivery(int64(weight), int64(limitBytes), duration, admission.TargetRoundDuration)
 	switch {
 	case duration >= nearTimeoutDuration:
 		w.extraBytes = max(w.extraBytes-weight, -minPackWindowBytes/2)

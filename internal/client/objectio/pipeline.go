@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -17,7 +18,7 @@ const (
 	maxPipelineBytes = 96 << 20
 	// The pipeline starts with initialDepth stripes, and deepens while they take less than maxPromptStripeDuration.
 	initialDepth            = 3
-	maxPromptStripeDuration = 3 * time.Second
+	maxPromptStripeDuration = admission.MaxPromptTransferDuration
 	// maxStageCount bounds how often the same bytes are staged after ErrAttemptExpired.
 	maxStageCount = 3
 	// renewalsPerTimeout is the number of renewals of an upload within stage_timeout.
