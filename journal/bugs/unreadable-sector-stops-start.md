@@ -13,6 +13,7 @@ sync counts that reveal a rollback, or a ballot's promise, or quarantine a major
 |---|---|---|
 | `cluster-map` | A linearizable read from a leader with the generation lease. With a `ballot` file, also the maps of the witnesses | The first has every committed change. The second has every decided map, since a majority has no open ballot. An intact `witness` proves the cluster ID, and the map must list [a witnessed store](unreadable-map-adopts-other-genesis.md) |
 | `witness` | The file, if a later read succeeds, or a heartbeat's count of every metadata server | Until then the node answers no rollback check of a store that it has not heard of. The intact map proves the cluster ID |
+| `ballot` | None, on a storage server that a leader with the generation lease lists as no witness. A witness exits until it has been replaced | Its promise counts toward no quorum of the present group. Each earlier group was sealed without an open ballot, and refuses its proposers. A later group counts only promises that follow its formation |
 | `term-starts` | A transfer | It has read a majority without this node, as for the replacement of a member that is down. An outage of the device does not count |
 | Log, manifest, `store.json`, `membership.json` | A quarantine, which deletes nothing | Each group has answered a linearizable read while this store was closed, so its leader has every commit. The new store has another ID and inherits no vote. An unconfirmed recovery may need the store, and prevents this |
 
@@ -25,7 +26,7 @@ A server that some group needs still exits, and so does the only metadata server
 - `term-starts` was discarded at its first use. With real processes, 10 s of read errors on all witnesses left a restarted metadata server unverified afterwards, and the cluster down.
 - `witness` was overwritten after any heartbeat, although a new control leader has no count of a server that is down. The node then reported 0 for it.
 - `ballot` was rebuilt from a majority without an open ballot. That forgets a promise whose request to the others is still in transit, so two proposers could get one ballot.
-  No other node knows such a promise, and a proposer may be paused for any time. This part was reverted: the node exits.
+  No other node knows such a promise, and a proposer may be paused for any time. This part was reverted: a witness or metadata server exits.
 
 With real processes, two or three metadata servers with simultaneous read errors quarantined nothing, and a single one rejoined for each of the four files.
 
@@ -33,3 +34,4 @@ With real processes, two or three metadata servers with simultaneous read errors
 
 **Tests.** Those of `test/metadata/unreadable_state_test.go`; `TestKnownIssueUnreadableStateStopsOnlyMetadataServer` and `TestKnownIssueUnreadableBallotStopsNode` show what stays.
 `TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration` is the only one that fails if the node accepts a leader without the generation lease.
+A model saw `TestUnreadableBallotStopsNoServerThatHasLeftTheWitnesses` fail without the rule for `ballot`, which came after the review.

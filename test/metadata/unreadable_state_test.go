@@ -448,3 +448,31 @@ func refuseWrites(operation filesystem.Operation, _ string) error {
 	}
 	return nil
 }
+
+func TestUnreadableBallotStopsNoServerThatHasLeftTheWitnesses(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 10 }, func(t *testing.T, f *fixture) {
+		time.Sleep(20 * time.Second)
+		node := f.listWitnessNodes()[0]
+		f.prepareBallot(node)
+		node.PowerOff()
+		require.ErrorContains(t, startWithReadErrors(node, "/agent/ballot"), "remove the file")
+
+		time.Sleep(time.Minute)
+		require.NotContains(t, listHostNames(f.listWitnessNodes()...), node.Config.Name)
+		require.NoError(t, startWithReadErrors(node, "/agent/ballot"))
+		node.PowerOff()
+		f.startNodes(node)
+		f.waitForHealthyStatus()
+	})
+}
+
+// A metadata server's promise keeps it from activating a control replica, although it is no witness.
+func TestUnreadableBallotStopsMetadataServer(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		time.Sleep(20 * time.Second)
+		node := f.listMetadataNodes()[0]
+		f.prepareBallot(node)
+		node.PowerOff()
+		require.ErrorContains(t, startWithReadErrors(node, "/agent/ballot"), "remove the file")
+	})
+}

@@ -228,10 +228,9 @@ func (a *Agent) loadState() error {
 	if (err != nil) && !errors.Is(err, syscall.EROFS) {
 		return err
 	}
-	// No other node may know a promise of this one, so an unreadable ballot file has no replacement.
-	err = a.loadBallotState()
-	if err != nil {
-		return err
+	ballotErr := a.loadBallotState()
+	if (ballotErr != nil) && (!isUnreadable(ballotErr) || !a.options.IsStorageServer) {
+		return ballotErr
 	}
 	hasCounts, countsErr := a.loadHeardCounts()
 	_, a.savedWitnessRevision = a.heardCounts.listCounts()
@@ -245,6 +244,13 @@ func (a *Agent) loadState() error {
 		a.savedEpoch = clusterMap.Epoch
 		a.durableEpoch.Store(clusterMap.Epoch)
 		a.options.Router.Install(clusterMap)
+	}
+	if ballotErr != nil {
+		err = a.discardUnreadableBallot()
+		if err != nil {
+			return describeFailedReplacement(ballotErr, err)
+		}
+		a.options.Logger.Warn("discarded the unreadable ballot file, since this server is no witness")
 	}
 	// One of these two files must prove the cluster ID.
 	readErr := cmp.Or(mapErr, countsErr)

@@ -41,6 +41,28 @@ func (a *Agent) replaceUnreadableMap() error {
 	return a.saveMap()
 }
 
+// discardUnreadableBallot empties the ballot file of a storage server that is no witness. No other node may know its
+// promise. But that counts toward no quorum of the present group, and each earlier group is sealed against proposers.
+func (a *Agent) discardUnreadableBallot() error {
+	// A router with a map ignores those of another genesis.
+	if a.options.Router.View() == nil {
+		return errors.New("this node has no cluster map")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), mapFetchTimeout)
+	defer cancel()
+	view, err := a.options.Router.RefreshConfirmed(ctx)
+	if err != nil {
+		return err
+	}
+	isSelf := func(member *protocol.Node) bool { return member.Name == a.options.NodeName }
+	if !view.HasWitnessGroup() || slices.ContainsFunc(view.ListWitnessMembers(), isSelf) {
+		return errors.New("this server is still a witness")
+	}
+	state := &protocol.BallotState{GenesisId: view.GenesisID()}
+	a.ballotState.Store(state)
+	return a.saveFile(ballotFileName, state)
+}
+
 // isOwnCluster is false for a cluster that has formed again. It may have the same node names, but has none of the
 // witnessed stores.
 func (a *Agent) isOwnCluster(view *clustermap.View) bool {
