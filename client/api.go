@@ -225,6 +225,7 @@ type Checksum = objectio.Checksum
 
 // AbortRunUpload discards the files of an element of ListRunUploads. A publisher that is still running uploads them
 // again. Another owner's run upload needs a write grant on its prefix. After an error, repeat the call.
+// In a write-once bucket, it fails with ErrPreconditionFailed once the publisher has begun its commit.
 func (c *Client) AbortRunUpload(ctx context.Context, info RunUploadInfo) error {
 	return c.objects.AbortRunUpload(ctx, info)
 }
@@ -1016,7 +1017,7 @@ type Recoding = objectio.Recoding
 type RequestTiming = objectio.RequestTiming
 
 // RunUploadInfo describes the files that an unfinished Publish has uploaded, and that are not yet visible.
-// The cluster discards them once it has been idle for multipart_timeout.
+// The cluster discards them once it has been idle for multipart_timeout at the latest.
 //
 //	type RunUploadInfo struct {
 //		// Prefix ends with a slash. Owner is the publisher's access key.
@@ -1312,8 +1313,8 @@ func (c *Client) HasListedKey(
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices, unless a matching
 // manifest lacks its content type.
 // If that call had begun to commit invisible files, it publishes their state, and then compares the directory with it.
-// With Until and the marker of that call, a difference is only a warning.
-// So a call that leaves such a state fails with ErrOutcomeUnknown.
+// With Until and the marker of that call, a difference is only a warning. Without a repetition, the cluster publishes
+// that state after stage_timeout. So a call that leaves such a state fails with ErrOutcomeUnknown.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.

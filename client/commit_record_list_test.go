@@ -16,6 +16,13 @@ import (
 
 // storeEmptyRecord opens the intent of prefix, and stores a commit record without files.
 func storeEmptyRecord(ctx context.Context, objects *objectio.Client, prefix string) error {
+	return storeRecord(ctx, objects, prefix, &protocol.CommitRecordContent{MarkerId: 1})
+}
+
+// storeRecord is storeEmptyRecord with content.
+func storeRecord(
+	ctx context.Context, objects *objectio.Client, prefix string, content *protocol.CommitRecordContent,
+) error {
 	upload, err := objects.OpenRunUpload(ctx, bucket, prefix)
 	if err != nil {
 		return err
@@ -27,7 +34,7 @@ func storeEmptyRecord(ctx context.Context, objects *objectio.Client, prefix stri
 			return err
 		}
 		intent := objectio.NewIntentCondition(result.IntentIndex, 0)
-		return upload.RecordCommit(ctx, &protocol.CommitRecordContent{MarkerId: 1}, 1, intent)
+		return upload.RecordCommit(ctx, content, 1, intent)
 	})
 }
 

@@ -5,14 +5,13 @@ package client_test
 import (
 	"errors"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -61,31 +60,38 @@ func TestKnownIssuePublishUntilCommitsAStalledCopy(t *testing.T) {
 }
 
 // Of the verified state, only the visible files remain.
-func TestKnownIssueAbortOfAnInterruptedCommitBlocksThePrefix(t *testing.T) {
+func TestKnownIssueEarlierAbortOfAKilledCommitBlocksThePrefix(t *testing.T) {
 	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
-		i := f.newInterruptionTest("sequencer", admin.Grant{Bucket: writeOnceBucket, CanCreate: true})
-		killed := i.killAtEachRequest()
-		p := killed[slices.IndexFunc(killed, func(p *interruptedPublish) bool {
-			_, err := f.store.Stat(f.ctx, i.bucket, p.prefix+"/reads")
-			return err == nil
-		})]
-		info := client.RunUploadInfo{Bucket: i.bucket, Prefix: p.prefix + "/", Owner: i.accessKey}
-		require.NoError(t, f.store.AbortRunUpload(f.ctx, info))
-		rewriteFiles(t, p.directory, generateSpreadRun(true))
+		i := f.newInterruptionTest("sequencer", writeOnceCreateGrant)
+		p := i.killAfterFirstCommit()
+		require.NoError(t, i.abortLikeRelease5(p.prefix+"/"))
+		writeAt(t, p.directory+"/"+visiblePath, 0, 100)
 		store, _ := i.newPublisherClient("retry")
 		_, err := store.Publish(f.ctx, p.directory, i.bucket, p.prefix, client.PublishOptions{})
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
-		_, err = f.store.Stat(f.ctx, i.bucket, p.prefix+"/manifest.json")
-		testutil.RequireKnownIssue(t, errors.Is(err, client.ErrNotFound), "the prefix can hold no run")
+		testutil.RequireKnownIssue(t, !i.hasObject(p.prefix+"/manifest.json"), "the prefix can hold no run")
 	})
 }
 
-// The members must outlast stage_timeout, since only they can complete the visible files.
-func TestKnownIssueKilledCommitKeepsItsSpace(t *testing.T) {
+// Without an object below the prefix, rm --recursive of v0.5.0 sends only this listing.
+func TestKnownIssueEarlierRemovalOfAnEmptyPrefixKeepsItsCommit(t *testing.T) {
 	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
-		f.newInterruptionTest("sequencer", readCreateGrant).listRecordedPublishes()
-		hasFiles := func(info client.RunUploadInfo) bool { return info.Size > 0 }
-		isKept := slices.ContainsFunc(f.listRunUploads(bucket), hasFiles)
-		testutil.RequireKnownIssue(t, isKept, "invisible files remain after three times stage_timeout")
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		p := i.killBeforeCommits(generateSpreadRun(false))
+		page, err := f.store.GetObjectClient().ListObserved(f.ctx, bucket, p.prefix+"/", "")
+		require.NoError(t, err)
+		require.Empty(t, page.Objects)
+		time.Sleep(resolutionTime)
+		testutil.RequireKnownIssue(t, i.hasObject(p.prefix+"/manifest.json"), "the removed run is published")
+	})
+}
+
+// The record only declares the size of a manifest of a million files.
+func TestKnownIssueKilledCommitOfALargeRunKeepsItsSpace(t *testing.T) {
+	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
+		content := &protocol.CommitRecordContent{ManifestBytes: 200 << 20}
+		require.NoError(t, storeRecord(f.ctx, f.store.GetObjectClient(), "run/", content))
+		time.Sleep(resolutionTime)
+		testutil.RequireKnownIssue(t, len(f.listRunUploads(bucket)) > 0, "the run upload remains")
 	})
 }

@@ -27,12 +27,22 @@ func useInterruptionStageTimeout(options *simcluster.Options) {
 	options.Settings.StageTimeout.Duration = interruptionStageTimeout
 }
 
+// useLongStageTimeout keeps the cluster from finishing a commit record before the test's next call meets it.
+// The claims of its publishers, except in a write-once bucket, still end within 3 * interruptionStageTimeout.
+func useLongStageTimeout(options *simcluster.Options) {
+	options.Settings.StageTimeout.Duration = 5 * time.Minute
+}
+
 // runAtEachRequest is for tests that publish once for each request of a publish.
 func runAtEachRequest(t *testing.T, test func(t *testing.T, f *fixture)) {
+	runConfiguredAtEachRequest(t, useInterruptionStageTimeout, test)
+}
+
+func runConfiguredAtEachRequest(t *testing.T, configure func(*simcluster.Options), test func(*testing.T, *fixture)) {
 	if testing.Short() {
 		t.Skip("publishes dozens of runs")
 	}
-	runInConfiguredCluster(t, useInterruptionStageTimeout, test)
+	runInConfiguredCluster(t, configure, test)
 }
 
 // generateSpreadRun returns a run with new content, and files in every shard. With hasLargeFile, one is an upload.
@@ -55,6 +65,8 @@ type interruptedPublish struct {
 	// sentRequests are those before the interruption. isInterrupted is false if the call has ended first.
 	sentRequests  []sentRequest
 	isInterrupted bool
+	// hasCommitted is set by killAtEachRequest if the killed call itself has committed the manifest.
+	hasCommitted bool
 }
 
 // interruptionTest publishes with one access key. Each call has its own host and prefix.
@@ -63,6 +75,8 @@ type interruptionTest struct {
 	bucket               string
 	accessKey, secretKey string
 	options              client.PublishOptions
+	// prefixStart distinguishes the prefixes of calls with one interruptionPoint.
+	prefixStart string
 }
 
 func (f *fixture) newInterruptionTest(name string, grant admin.Grant) *interruptionTest {
@@ -101,7 +115,7 @@ func (i *interruptionTest) interruptPublish(
 	files fstest.MapFS, point interruptionPoint, interrupt func(host string),
 ) *interruptedPublish {
 	p := &interruptedPublish{files: files, directory: writeRun(i.t, files)}
-	p.prefix = fmt.Sprint("run-", point.firstName, point.index)
+	p.prefix = fmt.Sprint(i.prefixStart, "run-", point.firstName, point.index)
 	p.host = "publisher-" + p.prefix
 	if i.options.Until != "" {
 		writeMarker(i.t, p.directory)
@@ -142,8 +156,18 @@ func (i *interruptionTest) killFromRequest(firstName string) (killed []*interrup
 			require.NoError(i.t, p.err)
 			return killed
 		}
+		time.Sleep(10 * time.Millisecond) // Its last requests may be in flight.
+		p.hasCommitted = i.hasObject(p.prefix + "/manifest.json")
 		killed = append(killed, p)
 	}
+}
+
+func (i *interruptionTest) hasObject(key string) bool {
+	_, err := i.store.Stat(i.ctx, i.bucket, key)
+	if err != nil {
+		require.ErrorIs(i.t, err, client.ErrNotFound)
+	}
+	return err == nil
 }
 
 // requireStoredRun requires that the run of prefix holds expected.
@@ -162,6 +186,12 @@ func rewriteFiles(t *testing.T, directory string, files fstest.MapFS) {
 }
 
 func TestKilledPublishIsFinishedAfterEveryFileHasChanged(t *testing.T) {
+	t.Run("by the retry", func(t *testing.T) { testRetriesOfChangedDirectories(t, useLongStageTimeout) })
+	t.Run("by the cluster", func(t *testing.T) { testRetriesOfChangedDirectories(t, useInterruptionStageTimeout) })
+}
+
+func testRetriesOfChangedDirectories(t *testing.T, configure func(*simcluster.Options)) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		grant admin.Grant
 		until string
@@ -174,7 +204,7 @@ func TestKilledPublishIsFinishedAfterEveryFileHasChanged(t *testing.T) {
 		"next run":     {grant: readCreateGrant, until: instrument.MarkerName, hasNewMarker: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runAtEachRequest(t, func(t *testing.T, f *fixture) {
+			runConfiguredAtEachRequest(t, configure, func(t *testing.T, f *fixture) {
 				i := f.newInterruptionTest("sequencer", test.grant)
 				i.options.Until = test.until
 				killed := i.killAtEachRequest()
@@ -182,8 +212,7 @@ func TestKilledPublishIsFinishedAfterEveryFileHasChanged(t *testing.T) {
 				store, _ := i.newPublisherClient("retry")
 				finishedCount := 0
 				for _, p := range killed {
-					_, err := f.store.Stat(f.ctx, i.bucket, p.prefix+"/manifest.json")
-					if err == nil {
+					if p.hasCommitted {
 						i.requireStoredRun(p.prefix, p.files)
 						continue
 					}
@@ -199,7 +228,7 @@ func TestKilledPublishIsFinishedAfterEveryFileHasChanged(t *testing.T) {
 					var warnings error
 					options := i.options
 					options.OnWarning = func(err error) { warnings = errors.Join(warnings, err) }
-					_, err = store.Publish(f.ctx, p.directory, i.bucket, p.prefix, options)
+					_, err := store.Publish(f.ctx, p.directory, i.bucket, p.prefix, options)
 					switch {
 					case errors.Is(warnings, client.ErrFileChanged):
 						require.NoError(t, err)
@@ -323,6 +352,14 @@ func (i *interruptionTest) racePublishers(second *interruptionTest, requestIndex
 	return true
 }
 
+// abortLikeRelease5 is AbortRunUpload of v0.5.0, which knows no commit record.
+func (i *interruptionTest) abortLikeRelease5(prefix string) error {
+	store, _ := i.newPublisherClient("operator")
+	upload, err := store.GetObjectClient().OpenRunUpload(i.ctx, i.bucket, prefix)
+	require.NoError(i.t, err)
+	return errors.Join(upload.AbortInAllShards(i.ctx), store.Close())
+}
+
 func TestAbortAtAnyRequestDoesNotBlockAWriteOncePrefix(t *testing.T) {
 	runAtEachRequest(t, func(t *testing.T, f *fixture) {
 		i := f.newInterruptionTest("sequencer", admin.Grant{Bucket: writeOnceBucket, CanCreate: true})
@@ -331,7 +368,15 @@ func TestAbortAtAnyRequestDoesNotBlockAWriteOncePrefix(t *testing.T) {
 			p := i.interruptPublish(generateSpreadRun(true), interruptionPoint{index: requestIndex}, f.Network.Stall)
 			isInterrupted = p.isInterrupted
 			info := client.RunUploadInfo{Bucket: i.bucket, Prefix: p.prefix + "/", Owner: i.accessKey}
-			require.NoError(t, f.store.AbortRunUpload(f.ctx, info))
+			time.Sleep(10 * time.Millisecond) // Its last requests may be in flight.
+			record, err := f.store.GetObjectClient().FindCommitRecord(f.ctx, i.bucket, info.Prefix, info.Owner)
+			require.NoError(t, err)
+			err = f.store.AbortRunUpload(f.ctx, info)
+			if record != nil {
+				require.ErrorIs(t, err, client.ErrPreconditionFailed)
+				err = i.abortLikeRelease5(info.Prefix)
+			}
+			require.NoError(t, err)
 			f.Network.Resume(p.host)
 			p.done.Wait()
 			require.NoError(t, p.err)
@@ -372,6 +417,7 @@ func TestCommitRecordOfSeveralChunksIsFinished(t *testing.T) {
 }
 
 // listRecordedPublishes returns those of killAtEachRequest that have a commit record and no manifest.
+// It requires useLongStageTimeout.
 func (i *interruptionTest) listRecordedPublishes() []*interruptedPublish {
 	killed := i.killAtEachRequest()
 	time.Sleep(3 * interruptionStageTimeout)
@@ -386,7 +432,7 @@ func (i *interruptionTest) listRecordedPublishes() []*interruptedPublish {
 func TestRemovalOfAPrefixDiscardsItsInterruptedCommit(t *testing.T) {
 	for name, hasOtherKey := range map[string]bool{"same key": false, "other key": true} {
 		t.Run(name, func(t *testing.T) {
-			runAtEachRequest(t, func(t *testing.T, f *fixture) {
+			runConfiguredAtEachRequest(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
 				i := f.newInterruptionTest("sequencer", readCreateGrant)
 				killed := i.listRecordedPublishes()
 				if hasOtherKey {
@@ -408,7 +454,7 @@ func TestRemovalOfAPrefixDiscardsItsInterruptedCommit(t *testing.T) {
 
 // The next publisher stages every recorded file again, before its directory is complete.
 func TestUploadsDoNotCompleteTheRecordOfDeletedFiles(t *testing.T) {
-	runAtEachRequest(t, func(t *testing.T, f *fixture) {
+	runConfiguredAtEachRequest(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
 		i := f.newInterruptionTest("sequencer", readCreateGrant)
 		store, _ := i.newPublisherClient("successor")
 		deletedCount := 0
@@ -474,7 +520,7 @@ func (i *interruptionTest) killDuringCommit(host, prefix string) {
 }
 
 func TestRemovalOfAnEnclosingPrefixDiscardsInterruptedCommits(t *testing.T) {
-	runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
+	runInConfiguredCluster(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
 		i := f.newInterruptionTest("sequencer", readCreateGrant)
 		_, err := f.store.Publish(f.ctx, writeRun(t, generateSpreadRun(false)), bucket, "run", i.options)
 		require.NoError(t, err)

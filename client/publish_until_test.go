@@ -401,6 +401,14 @@ func TestPublishUntilFailsIfItsMarkerIsRemovedDuringTheLastPass(t *testing.T) {
 // startPublisherThatLosesItsCommit returns once a try has failed, because the commit of the manifest got no reply.
 // With isCommitted, the request has arrived. The publisher stays disconnected until the network is healed.
 func (f *fixture) startPublisherThatLosesItsCommit(directory string, isCommitted bool) *publisher {
+	p := f.startDisconnectedPublisher(directory, isCommitted)
+	_, err := f.store.Stat(f.ctx, bucket, "run/manifest.json")
+	require.Equal(f.t, isCommitted, err == nil)
+	return p
+}
+
+// startDisconnectedPublisher is startPublisherThatLosesItsCommit, also if the cluster finishes the commit meanwhile.
+func (f *fixture) startDisconnectedPublisher(directory string, isCommitted bool) *publisher {
 	writeAt(f.t, filepath.Join(directory, "reads"), 0, 100)
 	writeMarker(f.t, directory)
 	store := f.newInterceptedClient(protocol.Method_PROPOSE, runs.ManifestContentType, func() {
@@ -414,20 +422,24 @@ func (f *fixture) startPublisherThatLosesItsCommit(directory string, isCommitted
 	})
 	p := f.startPublisher(store, bucket, directory, client.PublishOptions{})
 	time.Sleep(time.Minute)
-	_, err := f.store.Stat(f.ctx, bucket, "run/manifest.json")
-	require.Equal(f.t, isCommitted, err == nil)
 	return p
 }
 
 func TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit(t *testing.T) {
+	// The retry would otherwise confirm the state that it has verified.
+	loseVerifiedFile := func(f *fixture, directory string) {
+		writeAt(f.t, filepath.Join(directory, "reads"), 0, 200)
+		require.NoError(f.t, f.deleteKey("run/reads"))
+	}
 	for name, endPublisher := range map[string]func(f *fixture, p *publisher, directory string){
 		"cancellation": func(_ *fixture, p *publisher, _ string) { p.cancel() },
 		"removed marker": func(f *fixture, _ *publisher, directory string) {
 			require.NoError(f.t, os.Remove(filepath.Join(directory, instrument.MarkerName)))
+			loseVerifiedFile(f, directory)
 			f.Network.Heal()
 		},
 		"changed file": func(f *fixture, _ *publisher, directory string) {
-			writeAt(f.t, filepath.Join(directory, "reads"), 0, 200)
+			loseVerifiedFile(f, directory)
 			f.Network.Heal()
 		},
 	} {
@@ -447,6 +459,24 @@ func TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit(t *testing.T) {
 				outcome, err := f.store.Resolve(f.ctx, failure.Bucket, failure.Key, failure.WriteID)
 				require.NoError(t, err)
 				require.Equal(t, client.OutcomeCommitted, outcome.Kind)
+			})
+		})
+	}
+}
+
+func TestPublishUntilConfirmsItsVerifiedStateAfterAChange(t *testing.T) {
+	for name, isCommitted := range map[string]bool{"committed by the call": true, "finished by the cluster": false} {
+		t.Run(name, func(t *testing.T) {
+			runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
+				directory := t.TempDir()
+				p := f.startDisconnectedPublisher(directory, isCommitted)
+				_, err := f.store.Stat(f.ctx, bucket, "run/manifest.json")
+				require.NoError(t, err)
+				writeAt(t, filepath.Join(directory, "reads"), 0, 200)
+				f.Network.Heal()
+				p.done.Wait()
+				require.NoError(t, p.err)
+				require.EqualValues(t, 100, p.run.TotalBytes)
 			})
 		})
 	}

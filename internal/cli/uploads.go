@@ -76,7 +76,7 @@ func (a *application) abortRunUploads(
 		}
 		isFound = true
 		err = store.AbortRunUpload(ctx, info)
-		if errors.Is(err, client.ErrPermissionDenied) {
+		if errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrPreconditionFailed) {
 			refusal = fmt.Errorf("the run upload of access key %s remains: %w", info.Owner, err)
 			continue
 		}

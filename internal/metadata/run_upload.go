@@ -65,7 +65,9 @@ func (s *Server) runShardListing(
 func (s *Server) handleListMembers(
 	ctx context.Context, call *rpc.Call, request *protocol.ListMembersRequest,
 ) (rpc.Message, error) {
-	_, err := s.admitKey(call, request.BucketId, request.Prefix, clustermap.Create)
+	caller := call.GetCaller(request.Caller)
+	_, err := s.requireGrant(caller, request.BucketId, clustermap.Create, clustermap.RequireKey(request.Prefix))
+	err = cmp.Or(convertCallerError(call, err), protocol.ValidateKey(request.Prefix))
 	if err != nil {
 		return nil, err
 	}
@@ -76,9 +78,9 @@ func (s *Server) handleListMembers(
 	} else {
 		err = s.runShardListing(ctx, call, s.scans.batches, request.ShardId, func(machine *shard.Shard) (err error) {
 			if request.RecordChunkIndex != nil {
-				response, err = machine.ReadCommitRecord(s.host.DB(), request, call.KeyID())
+				response, err = machine.ReadCommitRecord(s.host.DB(), request, caller.KeyId)
 			} else {
-				response, err = machine.ListMembers(s.host.DB(), request, call.KeyID(), unreadableDisks)
+				response, err = machine.ListMembers(s.host.DB(), request, caller.KeyId, unreadableDisks)
 			}
 			return err
 		})
@@ -87,10 +89,10 @@ func (s *Server) handleListMembers(
 		return nil, err
 	}
 	view := s.options.Router.View()
-	response.MayDelete = s.authorizePrefixDeletion(view, call.KeyID(), request.BucketId, request.Prefix) == nil
+	response.MayDelete = s.authorizePrefixDeletion(view, caller.KeyId, request.BucketId, request.Prefix) == nil
 	hasMembers := func(page *protocol.MemberPage) bool { return len(page.Members) > 0 }
 	if (len(response.Members)+len(response.RecordChunk) > 0) || slices.ContainsFunc(response.Pages, hasMembers) {
-		err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
+		err = s.recordRead(caller, listUploadsAction, request.BucketId, request.Prefix, nil)
 	}
 	return response, err
 }
@@ -114,6 +116,7 @@ func (s *Server) listMemberPages(
 	if err != nil {
 		return nil, err
 	}
+	ownerKeyID := call.GetCaller(request.Caller).KeyId
 	response := &protocol.ListMembersResponse{}
 	scan.readShards = func(reads []shardRead, yield func() error) error {
 		response.Pages = nil
@@ -124,7 +127,7 @@ func (s *Server) listMemberPages(
 			}
 			shardID := reads[index].shard.id
 			request.AfterKey = afterKeys[shardID]
-			page, err := reads[index].machine.ListMembers(s.host.DB(), request, call.KeyID(), unreadableDisks)
+			page, err := reads[index].machine.ListMembers(s.host.DB(), request, ownerKeyID, unreadableDisks)
 			if err != nil {
 				return err
 			}
@@ -200,4 +203,30 @@ func (s *Server) listCommitRecords(
 		response.NextAfter = records[len(records)-1].Name
 	}
 	return response, err
+}
+
+// ListIdleCommits returns those of the shards that this server leads, for a runs.CommitResolver.
+func (s *Server) ListIdleCommits() (commits []protocol.IdleCommit) {
+	for shardID := range protocol.ShardID(s.options.Router.View().Settings().GetShardCount()) {
+		s.runQuery(func() {
+			if s.IsShardLeader(shardID) {
+				commits = append(commits, s.listShardIdleCommits(shardID)...)
+			}
+		})
+	}
+	return commits
+}
+
+func (s *Server) listShardIdleCommits(shardID protocol.ShardID) []protocol.IdleCommit {
+	read := s.shardStates.getState(shardID).beginRead()
+	commits, err := read.machine.ListIdleCommits(s.host.DB(), s.options.Router.View().Settings().StageTimeoutMs)
+	err = read.checkResult(err)
+	if err != nil {
+		s.options.Logger.Warn("cannot list the idle commits of runs", "shard_id", shardID, "error", err)
+		return nil
+	}
+	for index := range commits {
+		commits[index].ShardID = shardID
+	}
+	return commits
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/expiry"
 	"github.com/curlew-genomics/cpstore/internal/metadata"
@@ -97,14 +98,15 @@ func (n *Node) startMetadata() error {
 			return nil
 		}
 	})
-	err = n.startExpiry(server)
+	err = n.startInternalClients(server)
 	if err != nil {
 		return err
 	}
 	return n.serveRPC()
 }
 
-func (n *Node) startExpiry(server *metadata.Server) error {
+// startInternalClients starts the services that use the cluster with the node credential.
+func (n *Node) startInternalClients(server *metadata.Server) error {
 	store, err := objectio.New(objectio.Config(n.getClientConfig()), objectio.WithRouter(n.router))
 	if err != nil {
 		return err
@@ -116,5 +118,9 @@ func (n *Node) startExpiry(server *metadata.Server) error {
 			ReadConfirmedTime: n.clock.ReadConfirmedTime, Logger: n.environment.Logger, Registerer: n.registry,
 		})
 	})
+	resolver := runs.CommitResolver{
+		Client: runs.New(store), ListIdleCommits: server.ListIdleCommits, Logger: n.environment.Logger,
+	}
+	n.goroutines.Go(func() { resolver.RunPasses(n.ctx) })
 	return nil
 }

@@ -33,8 +33,10 @@ type ListMembersRequest struct {
 	AfterKeys []string  `protobuf:"bytes,6,rep,name=after_keys,json=afterKeys,proto3" json:"after_keys,omitempty"`
 	// From Revision5, with shard_id. The response has the commit record and that chunk of it, instead of members.
 	RecordChunkIndex *uint32 `protobuf:"varint,7,opt,name=record_chunk_index,json=recordChunkIndex,proto3,oneof" json:"record_chunk_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From Revision5.
+	Caller        *Caller `protobuf:"bytes,8,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMembersRequest) Reset() {
@@ -114,6 +116,13 @@ func (x *ListMembersRequest) GetRecordChunkIndex() uint32 {
 		return *x.RecordChunkIndex
 	}
 	return 0
+}
+
+func (x *ListMembersRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 type ListMembersResponse struct {
@@ -293,11 +302,14 @@ func (x *MemberPage) GetIsTruncated() bool {
 
 // StagedMember has either a size and a checksum, or the ID of the upload that holds its parts.
 type StagedMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      []byte                 `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	UploadId      []byte                 `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Size     uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum []byte                 `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	UploadId []byte                 `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// From Revision5. It was staged without supports_commit_records, and no prepares_commit has followed. So it may
+	// replace a file that was deleted, and counts for no existing commit record.
+	IsUnrecorded  bool `protobuf:"varint,5,opt,name=is_unrecorded,json=isUnrecorded,proto3" json:"is_unrecorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +370,13 @@ func (x *StagedMember) GetUploadId() []byte {
 		return x.UploadId
 	}
 	return nil
+}
+
+func (x *StagedMember) GetIsUnrecorded() bool {
+	if x != nil {
+		return x.IsUnrecorded
+	}
+	return false
 }
 
 // ListRunUploadsRequest lists the run uploads whose names follow after, and whose prefixes begin with prefix.
@@ -593,7 +612,7 @@ var File_list_members_proto protoreflect.FileDescriptor
 
 const file_list_members_proto_rawDesc = "" +
 	"\n" +
-	"\x12list_members.proto\x12\acpstore\x1a\x10run_upload.proto\x1a\x0emetadata.proto\"\x87\x02\n" +
+	"\x12list_members.proto\x12\acpstore\x1a\x10run_upload.proto\x1a\x0emetadata.proto\x1a\trpc.proto\"\xb0\x02\n" +
 	"\x12ListMembersRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -602,7 +621,8 @@ const file_list_members_proto_rawDesc = "" +
 	"\tshard_ids\x18\x05 \x03(\rR\bshardIds\x12\x1d\n" +
 	"\n" +
 	"after_keys\x18\x06 \x03(\tR\tafterKeys\x121\n" +
-	"\x12record_chunk_index\x18\a \x01(\rH\x00R\x10recordChunkIndex\x88\x01\x01B\x15\n" +
+	"\x12record_chunk_index\x18\a \x01(\rH\x00R\x10recordChunkIndex\x88\x01\x01\x12'\n" +
+	"\x06caller\x18\b \x01(\v2\x0f.cpstore.CallerR\x06callerB\x15\n" +
 	"\x13_record_chunk_index\"\xe7\x02\n" +
 	"\x13ListMembersResponse\x12\"\n" +
 	"\rrun_upload_id\x18\x01 \x01(\x04R\vrunUploadId\x12/\n" +
@@ -619,12 +639,13 @@ const file_list_members_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\"\n" +
 	"\rrun_upload_id\x18\x02 \x01(\x04R\vrunUploadId\x12/\n" +
 	"\amembers\x18\x03 \x03(\v2\x15.cpstore.StagedMemberR\amembers\x12!\n" +
-	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"m\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"\x92\x01\n" +
 	"\fStagedMember\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x1b\n" +
-	"\tupload_id\x18\x04 \x01(\fR\buploadId\"\xbf\x01\n" +
+	"\tupload_id\x18\x04 \x01(\fR\buploadId\x12#\n" +
+	"\ris_unrecorded\x18\x05 \x01(\bR\fisUnrecorded\"\xbf\x01\n" +
 	"\x15ListRunUploadsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -666,26 +687,28 @@ var file_list_members_proto_goTypes = []any{
 	(*ListRunUploadsRequest)(nil),  // 4: cpstore.ListRunUploadsRequest
 	(*ListRunUploadsResponse)(nil), // 5: cpstore.ListRunUploadsResponse
 	(*RunUploadSummary)(nil),       // 6: cpstore.RunUploadSummary
-	(*Redirect)(nil),               // 7: cpstore.Redirect
-	(*CommitRecord)(nil),           // 8: cpstore.CommitRecord
-	(*RunUploadName)(nil),          // 9: cpstore.RunUploadName
+	(*Caller)(nil),                 // 7: cpstore.Caller
+	(*Redirect)(nil),               // 8: cpstore.Redirect
+	(*CommitRecord)(nil),           // 9: cpstore.CommitRecord
+	(*RunUploadName)(nil),          // 10: cpstore.RunUploadName
 }
 var file_list_members_proto_depIdxs = []int32{
-	3,  // 0: cpstore.ListMembersResponse.members:type_name -> cpstore.StagedMember
-	2,  // 1: cpstore.ListMembersResponse.pages:type_name -> cpstore.MemberPage
-	7,  // 2: cpstore.ListMembersResponse.redirects:type_name -> cpstore.Redirect
-	8,  // 3: cpstore.ListMembersResponse.commit_record:type_name -> cpstore.CommitRecord
-	3,  // 4: cpstore.MemberPage.members:type_name -> cpstore.StagedMember
-	9,  // 5: cpstore.ListRunUploadsRequest.after:type_name -> cpstore.RunUploadName
-	6,  // 6: cpstore.ListRunUploadsResponse.run_uploads:type_name -> cpstore.RunUploadSummary
-	9,  // 7: cpstore.ListRunUploadsResponse.next_after:type_name -> cpstore.RunUploadName
-	7,  // 8: cpstore.ListRunUploadsResponse.redirects:type_name -> cpstore.Redirect
-	9,  // 9: cpstore.RunUploadSummary.name:type_name -> cpstore.RunUploadName
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 0: cpstore.ListMembersRequest.caller:type_name -> cpstore.Caller
+	3,  // 1: cpstore.ListMembersResponse.members:type_name -> cpstore.StagedMember
+	2,  // 2: cpstore.ListMembersResponse.pages:type_name -> cpstore.MemberPage
+	8,  // 3: cpstore.ListMembersResponse.redirects:type_name -> cpstore.Redirect
+	9,  // 4: cpstore.ListMembersResponse.commit_record:type_name -> cpstore.CommitRecord
+	3,  // 5: cpstore.MemberPage.members:type_name -> cpstore.StagedMember
+	10, // 6: cpstore.ListRunUploadsRequest.after:type_name -> cpstore.RunUploadName
+	6,  // 7: cpstore.ListRunUploadsResponse.run_uploads:type_name -> cpstore.RunUploadSummary
+	10, // 8: cpstore.ListRunUploadsResponse.next_after:type_name -> cpstore.RunUploadName
+	8,  // 9: cpstore.ListRunUploadsResponse.redirects:type_name -> cpstore.Redirect
+	10, // 10: cpstore.RunUploadSummary.name:type_name -> cpstore.RunUploadName
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_list_members_proto_init() }
@@ -695,6 +718,7 @@ func file_list_members_proto_init() {
 	}
 	file_run_upload_proto_init()
 	file_metadata_proto_init()
+	file_rpc_proto_init()
 	file_list_members_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -28,6 +28,7 @@ func (m *ListMembersRequest) CloneVT() *ListMembersRequest {
 	r.BucketId = m.BucketId
 	r.Prefix = m.Prefix
 	r.AfterKey = m.AfterKey
+	r.Caller = m.Caller.CloneVT()
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -132,6 +133,7 @@ func (m *StagedMember) CloneVT() *StagedMember {
 	r := new(StagedMember)
 	r.Key = m.Key
 	r.Size = m.Size
+	r.IsUnrecorded = m.IsUnrecorded
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -272,6 +274,9 @@ func (this *ListMembersRequest) EqualVT(that *ListMembersRequest) bool {
 		}
 	}
 	if p, q := this.RecordChunkIndex, that.RecordChunkIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -424,6 +429,9 @@ func (this *StagedMember) EqualVT(that *StagedMember) bool {
 		return false
 	}
 	if string(this.UploadId) != string(that.UploadId) {
+		return false
+	}
+	if this.IsUnrecorded != that.IsUnrecorded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -589,6 +597,16 @@ func (m *ListMembersRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.RecordChunkIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecordChunkIndex))
@@ -856,6 +874,16 @@ func (m *StagedMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnrecorded {
+		i--
+		if m.IsUnrecorded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.UploadId) > 0 {
 		i -= len(m.UploadId)
@@ -1139,6 +1167,10 @@ func (m *ListMembersRequest) SizeVT() (n int) {
 	if m.RecordChunkIndex != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RecordChunkIndex))
 	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1233,6 +1265,9 @@ func (m *StagedMember) SizeVT() (n int) {
 	l = len(m.UploadId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnrecorded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1584,6 +1619,42 @@ func (m *ListMembersRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecordChunkIndex = &v
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Caller{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2179,6 +2250,26 @@ func (m *StagedMember) UnmarshalVT(dAtA []byte) error {
 				m.UploadId = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnrecorded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnrecorded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,10 +29,13 @@ type RunUploadName struct {
 	// The leader sets it to the caller's access key. Only an AbortRunUpload may name another one.
 	OwnerKeyId string `protobuf:"bytes,2,opt,name=owner_key_id,json=ownerKeyId,proto3" json:"owner_key_id,omitempty"`
 	// From Revision5, and no part of the identity. While every command of a run upload has set it, that is closed after
-	// stage_timeout of idleness instead of multipart_timeout.
+	// stage_timeout of idleness instead of multipart_timeout; see RenewRunUpload.prepares_commit.
 	UsesStageTimeout bool `protobuf:"varint,3,opt,name=uses_stage_timeout,json=usesStageTimeout,proto3" json:"uses_stage_timeout,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From Revision5, and no part of the identity. The sender discards an incomplete commit record before it stages
+	// members that could complete it. See StagedMember.is_unrecorded.
+	SupportsCommitRecords bool `protobuf:"varint,4,opt,name=supports_commit_records,json=supportsCommitRecords,proto3" json:"supports_commit_records,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RunUploadName) Reset() {
@@ -82,6 +85,13 @@ func (x *RunUploadName) GetOwnerKeyId() string {
 func (x *RunUploadName) GetUsesStageTimeout() bool {
 	if x != nil {
 		return x.UsesStageTimeout
+	}
+	return false
+}
+
+func (x *RunUploadName) GetSupportsCommitRecords() bool {
+	if x != nil {
+		return x.SupportsCommitRecords
 	}
 	return false
 }
@@ -184,9 +194,12 @@ type RenewRunUpload struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	DroppedKeys []string               `protobuf:"bytes,1,rep,name=dropped_keys,json=droppedKeys,proto3" json:"dropped_keys,omitempty"`
 	// Needs Revision5, and the shard of the run's manifest.
-	RecordChunk   *CommitRecordChunk `protobuf:"bytes,2,opt,name=record_chunk,json=recordChunk,proto3" json:"record_chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordChunk *CommitRecordChunk `protobuf:"bytes,2,opt,name=record_chunk,json=recordChunk,proto3" json:"record_chunk,omitempty"`
+	// From Revision5. A commit record may need the members, so uses_stage_timeout no longer closes the run upload by a
+	// timer. It lets the shard's leader abort it instead, once that has found no record; see IdleCommit.
+	PreparesCommit bool `protobuf:"varint,3,opt,name=prepares_commit,json=preparesCommit,proto3" json:"prepares_commit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RenewRunUpload) Reset() {
@@ -233,6 +246,13 @@ func (x *RenewRunUpload) GetRecordChunk() *CommitRecordChunk {
 	return nil
 }
 
+func (x *RenewRunUpload) GetPreparesCommit() bool {
+	if x != nil {
+		return x.PreparesCommit
+	}
+	return false
+}
+
 // CommitRecord identifies the CommitRecordContent of a run upload. The commit of the manifest closes that run upload.
 type CommitRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +260,9 @@ type CommitRecord struct {
 	Checksum   []byte `protobuf:"bytes,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	ChunkCount uint32 `protobuf:"varint,2,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	// It is equal for two records whose files have the same keys and bytes.
-	FilesHash     uint64 `protobuf:"fixed64,3,opt,name=files_hash,json=filesHash,proto3" json:"files_hash,omitempty"`
+	FilesHash uint64 `protobuf:"fixed64,3,opt,name=files_hash,json=filesHash,proto3" json:"files_hash,omitempty"`
+	// The size of CommitRecordContent.manifest after its decompression.
+	ManifestBytes uint64 `protobuf:"varint,4,opt,name=manifest_bytes,json=manifestBytes,proto3" json:"manifest_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +314,13 @@ func (x *CommitRecord) GetChunkCount() uint32 {
 func (x *CommitRecord) GetFilesHash() uint64 {
 	if x != nil {
 		return x.FilesHash
+	}
+	return 0
+}
+
+func (x *CommitRecord) GetManifestBytes() uint64 {
+	if x != nil {
+		return x.ManifestBytes
 	}
 	return 0
 }
@@ -368,7 +397,7 @@ func (x *CommitRecordChunk) GetIntentIndex() uint64 {
 }
 
 // CommitRecordContent is the state that a publisher has verified, from which another process can finish the commit.
-// Only clients decode it.
+// No shard decodes it.
 type CommitRecordContent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The manifest, compressed by DEFLATE. Its versions have no meaning.
@@ -506,8 +535,10 @@ type AbortRunUpload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Needs Revision5. If set, the command removes only the commit record, and only if that has this checksum.
 	RecordChecksum []byte `protobuf:"bytes,1,opt,name=record_checksum,json=recordChecksum,proto3" json:"record_checksum,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Needs Revision5. If set, the command has no effect unless this is the shard time of the last renewal.
+	LastActiveMs  *uint64 `protobuf:"varint,2,opt,name=last_active_ms,json=lastActiveMs,proto3,oneof" json:"last_active_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AbortRunUpload) Reset() {
@@ -547,29 +578,39 @@ func (x *AbortRunUpload) GetRecordChecksum() []byte {
 	return nil
 }
 
+func (x *AbortRunUpload) GetLastActiveMs() uint64 {
+	if x != nil && x.LastActiveMs != nil {
+		return *x.LastActiveMs
+	}
+	return 0
+}
+
 var File_run_upload_proto protoreflect.FileDescriptor
 
 const file_run_upload_proto_rawDesc = "" +
 	"\n" +
-	"\x10run_upload.proto\x12\acpstore\x1a\vbatch.proto\"w\n" +
+	"\x10run_upload.proto\x12\acpstore\x1a\vbatch.proto\"\xaf\x01\n" +
 	"\rRunUploadName\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12 \n" +
 	"\fowner_key_id\x18\x02 \x01(\tR\n" +
 	"ownerKeyId\x12,\n" +
-	"\x12uses_stage_timeout\x18\x03 \x01(\bR\x10usesStageTimeout\"4\n" +
+	"\x12uses_stage_timeout\x18\x03 \x01(\bR\x10usesStageTimeout\x126\n" +
+	"\x17supports_commit_records\x18\x04 \x01(\bR\x15supportsCommitRecords\"4\n" +
 	"\tStagePack\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.cpstore.CommitPackR\x04pack\"8\n" +
 	"\rCommitMembers\x12'\n" +
-	"\x04pack\x18\x01 \x01(\v2\x13.cpstore.CommitPackR\x04pack\"r\n" +
+	"\x04pack\x18\x01 \x01(\v2\x13.cpstore.CommitPackR\x04pack\"\x9b\x01\n" +
 	"\x0eRenewRunUpload\x12!\n" +
 	"\fdropped_keys\x18\x01 \x03(\tR\vdroppedKeys\x12=\n" +
-	"\frecord_chunk\x18\x02 \x01(\v2\x1a.cpstore.CommitRecordChunkR\vrecordChunk\"j\n" +
+	"\frecord_chunk\x18\x02 \x01(\v2\x1a.cpstore.CommitRecordChunkR\vrecordChunk\x12'\n" +
+	"\x0fprepares_commit\x18\x03 \x01(\bR\x0epreparesCommit\"\x91\x01\n" +
 	"\fCommitRecord\x12\x1a\n" +
 	"\bchecksum\x18\x01 \x01(\fR\bchecksum\x12\x1f\n" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
 	"chunkCount\x12\x1d\n" +
 	"\n" +
-	"files_hash\x18\x03 \x01(\x06R\tfilesHash\"\x8f\x01\n" +
+	"files_hash\x18\x03 \x01(\x06R\tfilesHash\x12%\n" +
+	"\x0emanifest_bytes\x18\x04 \x01(\x04R\rmanifestBytes\"\x8f\x01\n" +
 	"\x11CommitRecordChunk\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.cpstore.CommitRecordR\x06record\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -584,9 +625,11 @@ const file_run_upload_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x02 \x01(\rR\tpartCount\x12%\n" +
-	"\x0eparts_checksum\x18\x03 \x01(\fR\rpartsChecksum\"9\n" +
+	"\x0eparts_checksum\x18\x03 \x01(\fR\rpartsChecksum\"w\n" +
 	"\x0eAbortRunUpload\x12'\n" +
-	"\x0frecord_checksum\x18\x01 \x01(\fR\x0erecordChecksumB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x0frecord_checksum\x18\x01 \x01(\fR\x0erecordChecksum\x12)\n" +
+	"\x0elast_active_ms\x18\x02 \x01(\x04H\x00R\flastActiveMs\x88\x01\x01B\x11\n" +
+	"\x0f_last_active_msB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_run_upload_proto_rawDescOnce sync.Once
@@ -632,6 +675,7 @@ func file_run_upload_proto_init() {
 		return
 	}
 	file_batch_proto_init()
+	file_run_upload_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -28,6 +28,7 @@ func (m *RunUploadName) CloneVT() *RunUploadName {
 	r.Prefix = m.Prefix
 	r.OwnerKeyId = m.OwnerKeyId
 	r.UsesStageTimeout = m.UsesStageTimeout
+	r.SupportsCommitRecords = m.SupportsCommitRecords
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -79,6 +80,7 @@ func (m *RenewRunUpload) CloneVT() *RenewRunUpload {
 	}
 	r := new(RenewRunUpload)
 	r.RecordChunk = m.RecordChunk.CloneVT()
+	r.PreparesCommit = m.PreparesCommit
 	if rhs := m.DroppedKeys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -102,6 +104,7 @@ func (m *CommitRecord) CloneVT() *CommitRecord {
 	r := new(CommitRecord)
 	r.ChunkCount = m.ChunkCount
 	r.FilesHash = m.FilesHash
+	r.ManifestBytes = m.ManifestBytes
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -205,6 +208,10 @@ func (m *AbortRunUpload) CloneVT() *AbortRunUpload {
 		copy(tmpBytes, rhs)
 		r.RecordChecksum = tmpBytes
 	}
+	if rhs := m.LastActiveMs; rhs != nil {
+		tmpVal := *rhs
+		r.LastActiveMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -229,6 +236,9 @@ func (this *RunUploadName) EqualVT(that *RunUploadName) bool {
 		return false
 	}
 	if this.UsesStageTimeout != that.UsesStageTimeout {
+		return false
+	}
+	if this.SupportsCommitRecords != that.SupportsCommitRecords {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -297,6 +307,9 @@ func (this *RenewRunUpload) EqualVT(that *RenewRunUpload) bool {
 	if !this.RecordChunk.EqualVT(that.RecordChunk) {
 		return false
 	}
+	if this.PreparesCommit != that.PreparesCommit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -320,6 +333,9 @@ func (this *CommitRecord) EqualVT(that *CommitRecord) bool {
 		return false
 	}
 	if this.FilesHash != that.FilesHash {
+		return false
+	}
+	if this.ManifestBytes != that.ManifestBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -436,6 +452,9 @@ func (this *AbortRunUpload) EqualVT(that *AbortRunUpload) bool {
 	if string(this.RecordChecksum) != string(that.RecordChecksum) {
 		return false
 	}
+	if p, q := this.LastActiveMs, that.LastActiveMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -475,6 +494,16 @@ func (m *RunUploadName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportsCommitRecords {
+		i--
+		if m.SupportsCommitRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.UsesStageTimeout {
 		i--
@@ -619,6 +648,16 @@ func (m *RenewRunUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreparesCommit {
+		i--
+		if m.PreparesCommit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RecordChunk != nil {
 		size, err := m.RecordChunk.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -670,6 +709,11 @@ func (m *CommitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ManifestBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ManifestBytes))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.FilesHash != 0 {
 		i -= 8
@@ -897,6 +941,11 @@ func (m *AbortRunUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastActiveMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LastActiveMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.RecordChecksum) > 0 {
 		i -= len(m.RecordChecksum)
 		copy(dAtA[i:], m.RecordChecksum)
@@ -922,6 +971,9 @@ func (m *RunUploadName) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.UsesStageTimeout {
+		n += 2
+	}
+	if m.SupportsCommitRecords {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -972,6 +1024,9 @@ func (m *RenewRunUpload) SizeVT() (n int) {
 		l = m.RecordChunk.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PreparesCommit {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -991,6 +1046,9 @@ func (m *CommitRecord) SizeVT() (n int) {
 	}
 	if m.FilesHash != 0 {
 		n += 9
+	}
+	if m.ManifestBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ManifestBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1076,6 +1134,9 @@ func (m *AbortRunUpload) SizeVT() (n int) {
 	l = len(m.RecordChecksum)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastActiveMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LastActiveMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1194,6 +1255,26 @@ func (m *RunUploadName) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesStageTimeout = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsCommitRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsCommitRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1487,6 +1568,26 @@ func (m *RenewRunUpload) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparesCommit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PreparesCommit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1601,6 +1702,25 @@ func (m *CommitRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FilesHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManifestBytes", wireType)
+			}
+			m.ManifestBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ManifestBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2129,6 +2249,26 @@ func (m *AbortRunUpload) UnmarshalVT(dAtA []byte) error {
 				m.RecordChecksum = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastActiveMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastActiveMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

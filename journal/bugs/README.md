@@ -131,6 +131,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [After a restore, `publish` rewrote 16 files in each timeout](publish-waits-for-each-unreadable-file.md)
 - [`uploads` stopped at the first item that its key may not use](uploads-fails-for-limited-key.md)
 - [A publisher that was killed during its commit blocked a write-once prefix](killed-commit-blocks-prefix.md)
+- [A killed commit kept its space, and then blocked a write-once prefix](killed-commit-needed-its-publisher.md)
 - [A killed commit that was removed was published later](removed-commit-is-published-later.md)
 - [A publish that had failed for certain was finished by the next one](failed-publish-is-finished-later.md)
 - [A killed `publish` with a create grant kept its space for a day](killed-publish-keeps-space.md)

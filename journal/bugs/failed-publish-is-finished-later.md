@@ -4,7 +4,7 @@ Found by `TestSimulatedCluster`, before the release of [commit records](../commi
 
 **Cause.** An outage after the record gave `ErrUnavailable`, which means that the call never commits. The next publisher with that access key then finished the commit.
 
-**Fix.** Once a call has sent its record, it fails with `ErrOutcomeUnknown`. The exceptions are a refusal after which it has aborted its run upload, and a changed file that the record lacks.
+**Fix.** Once a call has sent its record, it fails with `ErrOutcomeUnknown`. The exception is a refusal after which it has aborted its run upload.
 
 **Test.** `TestFailedPublishThatALaterOneFinishesHasAnUnknownOutcome`.
 

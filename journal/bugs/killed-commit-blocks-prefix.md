@@ -6,7 +6,7 @@ Found by a tester (a model). SIGKILL came between the commits of the files and t
 
 **Fix.** A [commit record](../commit-records.md), from which any retry with that access key finishes the commit.
 
-**Limit.** The record ends with its run upload, which is a [known issue](../../docs/known-issues.md).
+**Limit.** The record ends with its run upload, so the cluster [finishes it before that](killed-commit-needed-its-publisher.md).
 
 **Test.** `TestKilledPublishIsFinishedAfterEveryFileHasChanged` kills a publisher before each request in turn, and `TestCommitRecordOfSeveralChunksIsFinished` has a large record.
 `TestAbortAtAnyRequestDoesNotBlockAWriteOncePrefix` checks the suspicion that `uploads abort` blocks a running publisher of an unchanged directory. It passed before this fix too.

@@ -17,6 +17,12 @@ So 3,000 removals with 256 shards make 768,000 more seeks, as many as their list
 **Enclosing prefixes.** The first fix asked only the shard of the prefix's own manifest, so the removal of an enclosing prefix or run left the record. A second reviewer (a model) added the listing of all shards.
 A record that exists before the removal is in one shard, whose leader lists it after a read index. It found no other defect.
 
-**Limit.** `rm --recursive` of v0.5.0 knows no records. After it, the same access key finishes a record if none of its files was visible.
+**Clients of v0.5.0.** Their `rm --recursive` knows no records. It deletes the visible files, so the cluster discards the record as incomplete. But a `publish --until` of v0.5.0 could stage those files again before that.
+So a shard marks each member that such a client stages, and it counts for no record until a publisher prepares the shard for a new one. That costs an `--until` one entry for each shard with such a member.
+
+The first try let the shard discard the records at a deleter's `FenceBatch`. It passed its simulated test, and failed with the real v0.5.0, which sends a batch of one member as a single fence. That equals a publisher's release of its claim.
+
+**Limit.** If no file was visible, that removal sends only a listing, as `mirror` does. The commit is then finished, which is a [known issue](../../docs/known-issues.md). The killed call had an unknown outcome, so no reply is contradicted.
 
 **Test.** `TestRemovalOfAPrefixDiscardsItsInterruptedCommit`, `TestRemovalOfAnEnclosingPrefixDiscardsInterruptedCommits`, `TestUploadsDoNotCompleteTheRecordOfDeletedFiles`, `TestAbortWithAChecksumRemovesOnlyThatCommitRecord`.
+For v0.5.0, `TestEarlierReleaseDoesNotCompleteTheRecordOfARemovedRun`, which I saw fail without the fix, and `TestRecordCoversTheMembersThatAnEarlierReleaseHasStagedBeforeIt`.

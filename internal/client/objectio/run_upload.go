@@ -28,6 +28,8 @@ type RunUpload struct {
 	client *Client
 	// target has the prefix as its key.
 	target Target
+	// owner is set if a node uses the run upload on behalf of an access key; see protocol.WithCaller.
+	owner  *protocol.Caller
 	window PackWindow
 	// checkedView is a map at which every cached member was readable.
 	checkedView *clustermap.View
@@ -44,6 +46,8 @@ type RunUpload struct {
 	// A run has millions of members, of which few are uploads. Each key of uploads is in members.
 	members map[string]memberContent
 	uploads map[string]memberUpload
+	// unrecordedKeys holds those of the listed members with StagedMember.is_unrecorded.
+	unrecordedKeys []string
 }
 
 // stagedMember is the cached state of one member.
@@ -51,6 +55,9 @@ type stagedMember struct {
 	memberContent
 	memberUpload
 }
+
+// isUnreadable requires a listed member. One that has lost a stripe has only its key.
+func (m stagedMember) isUnreadable() bool { return (m.uploadID == nil) && (m.content == Content{}) }
 
 // memberContent is lost once its shard has reported a higher ID than runUploadID.
 type memberContent struct {
@@ -87,14 +94,15 @@ func (c *Client) OpenRunUpload(ctx context.Context, bucket, prefix string) (*Run
 		return nil, fmt.Errorf("%w: a run upload needs v0.5.0 on every metadata server", ErrInvalidArgument)
 	}
 	u := &RunUpload{client: c, target: t, members: map[string]memberContent{}, uploads: map[string]memberUpload{}}
+	u.owner = protocol.GetCaller(ctx)
 	u.ids = make([]uint64, c.GetSettings().ShardCount)
 	u.isLoaded = make([]bool, len(u.ids))
 	u.checkedView = c.router.View()
 	return u, nil
 }
 
-// UseStageTimeout precedes every other use of u. The cluster then discards it after stage_timeout of idleness, until
-// RecordCommit. It has no effect without SupportsCommitRecords.
+// UseStageTimeout precedes every other use of u. The cluster then discards it after stage_timeout of idleness, unless
+// it has a commit record. It has no effect without SupportsCommitRecords.
 func (u *RunUpload) UseStageTimeout() { u.usesStageTimeout = u.client.SupportsCommitRecords() }
 
 // ForgetMembers empties the cache, since another process may have replaced members. LoadMembers fills it again.
@@ -168,7 +176,9 @@ func (u *RunUpload) getShardID(key string) protocol.ShardID {
 }
 
 func (u *RunUpload) makeName() *protocol.RunUploadName {
-	return &protocol.RunUploadName{Prefix: u.target.Key, UsesStageTimeout: u.usesStageTimeout}
+	return &protocol.RunUploadName{
+		Prefix: u.target.Key, UsesStageTimeout: u.usesStageTimeout, SupportsCommitRecords: true,
+	}
 }
 
 func (u *RunUpload) recordID(shardID protocol.ShardID, runUploadID uint64) {
@@ -229,6 +239,12 @@ func (u *RunUpload) forgetMember(key string) {
 func (u *RunUpload) GetContent(key string) (_ Content, isStaged bool) {
 	member, isStaged := u.getMember(key)
 	return member.content, isStaged
+}
+
+// IsMemberUnreadable reports whether LoadMembers has found a member of key with too few fragments on available disks.
+func (u *RunUpload) IsMemberUnreadable(key string) bool {
+	member, isStaged := u.getMember(key)
+	return isStaged && member.isUnreadable()
 }
 
 // proposeCommand sends a command that creates or renews the run upload of a shard, and returns its ID there.

@@ -3,6 +3,7 @@ package objectio
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,7 +13,7 @@ import (
 )
 
 // RunUploadInfo describes the files that an unfinished Publish has uploaded, and that are not yet visible.
-// The cluster discards them once it has been idle for multipart_timeout.
+// The cluster discards them once it has been idle for multipart_timeout at the latest.
 type RunUploadInfo struct {
 	// Prefix ends with a slash. Owner is the publisher's access key.
 	Bucket, Prefix, Owner string
@@ -73,8 +74,26 @@ func (c *Client) ListRunUploads(ctx context.Context, bucket, prefix string) ([]R
 
 // AbortRunUpload discards the files of an element of ListRunUploads. A publisher that is still running uploads them
 // again. Another owner's run upload needs a write grant on its prefix. After an error, repeat the call.
+// In a write-once bucket, it fails with ErrPreconditionFailed once the publisher has begun its commit.
 func (c *Client) AbortRunUpload(ctx context.Context, info RunUploadInfo) error {
 	return c.RunWithKey(ctx, "abort run upload of", info.Bucket, info.Prefix, func(t Target) error {
+		err := c.checkNoFinalCommit(ctx, info)
+		if err != nil {
+			return err
+		}
 		return c.abortRunUpload(ctx, t, info.Owner, ListShardIDs(c.GetSettings().ShardCount))
 	})
+}
+
+// checkNoFinalCommit fails if only the run upload of info may be able to complete the visible files of its prefix.
+func (c *Client) checkNoFinalCommit(ctx context.Context, info RunUploadInfo) error {
+	if !c.router.View().BucketByName(info.Bucket).GetIsWriteOnce() {
+		return nil
+	}
+	record, err := c.FindCommitRecord(ctx, info.Bucket, info.Prefix, cmp.Or(info.Owner, c.accessKey))
+	if (err != nil) || (record == nil) {
+		return err
+	}
+	return fmt.Errorf("%w: its commit has begun, and the write-once bucket accepts no other content for the visible "+
+		"files; the cluster finishes it after stage_timeout, unless the prefix is removed", ErrPreconditionFailed)
 }

@@ -66,7 +66,7 @@ func (l *memberListing) listMembers(ctx context.Context) (err error) {
 }
 
 func (u *RunUpload) newListMembersRequest() *protocol.ListMembersRequest {
-	return &protocol.ListMembersRequest{BucketId: u.target.bucketID, Prefix: u.target.Key}
+	return &protocol.ListMembersRequest{BucketId: u.target.bucketID, Prefix: u.target.Key, Caller: u.owner}
 }
 
 // fetchPages is a shardsQuery. The shards that get no page stay in afterKeys.
@@ -123,6 +123,9 @@ func (l *memberListing) visitPage(page *protocol.MemberPage) {
 		member.content.Size = int64(listed.Size)
 		copy(member.content.Checksum[:], listed.Checksum)
 		l.visit(listed.Key, member)
+		if listed.IsUnrecorded {
+			l.upload.addUnrecordedKey(listed.Key)
+		}
 		l.afterKeys[page.ShardId] = listed.Key
 	}
 	if page.RunUploadId == 0 {
@@ -168,7 +171,7 @@ func (u *RunUpload) ForgetLostMembers(ctx context.Context) error {
 // forgetLostMembersAfter finds the closed shards, and the members after afterKey that have lost a stripe.
 func (u *RunUpload) forgetLostMembersAfter(ctx context.Context, afterKey string) error {
 	l := u.newMemberListing(u.listUsedShards(), afterKey, func(key string, listed stagedMember) {
-		if (listed.uploadID == nil) && (listed.content == Content{}) {
+		if listed.isUnreadable() {
 			u.forgetMember(key)
 		}
 	})

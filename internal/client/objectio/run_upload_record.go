@@ -6,11 +6,13 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -44,7 +46,7 @@ func forEachChunk(ctx context.Context, start, end uint32, visit func(context.Con
 	return group.Wait()
 }
 
-// RecordCommit stores content with the parts of the members, and has every shard keep those for multipart_timeout.
+// RecordCommit stores content with the parts of the members, and has every shard keep those while it exists.
 // filesHash is that of CommitRecord. It fails with ErrNotFound if intent has ended, and with
 // ErrPreconditionFailed if another access key has recorded other files. Only ForgetLostMembers may run beside it.
 func (u *RunUpload) RecordCommit(
@@ -57,19 +59,23 @@ func (u *RunUpload) RecordCommit(
 	}
 	chunks := slices.Collect(slices.Chunk(encoded, protocol.RecordChunkBytes))
 	checksum := xxh3.Hash128(encoded).Bytes()
-	record := &protocol.CommitRecord{Checksum: checksum[:], ChunkCount: uint32(len(chunks)), FilesHash: filesHash}
+	record := &protocol.CommitRecord{
+		Checksum: checksum[:], ChunkCount: uint32(len(chunks)), FilesHash: filesHash,
+		ManifestBytes: content.ManifestBytes,
+	}
 	manifestShardID := u.getManifestShardID()
 	sendChunk := func(ctx context.Context, index uint32) (uint64, error) {
 		chunk := &protocol.CommitRecordChunk{
 			Record: record, Index: index, Data: chunks[index], IntentIndex: intent.intentIndex,
 		}
-		return u.extendTimeout(ctx, manifestShardID, chunk)
+		return u.prepareShard(ctx, manifestShardID, chunk)
 	}
+	hasUnrecordedMember := u.findUnrecordedShards()
 	var renewer errgroup.Group
 	renewer.Go(func() error {
 		return forEachShard(ctx, u.listUsedShards(), func(ctx context.Context, shardID protocol.ShardID) (err error) {
-			if u.usesStageTimeout && (shardID != manifestShardID) {
-				_, err = u.extendTimeout(ctx, shardID, nil)
+			if (u.usesStageTimeout || hasUnrecordedMember[shardID]) && (shardID != manifestShardID) {
+				_, err = u.prepareShard(ctx, shardID, nil)
 			}
 			return err
 		})
@@ -85,14 +91,37 @@ func (u *RunUpload) RecordCommit(
 	return u.target.wrapError("record the commit of", cmp.Or(err, renewer.Wait()))
 }
 
-// extendTimeout renews the run upload of a shard for multipart_timeout, and returns its ID. chunk may be nil.
-func (u *RunUpload) extendTimeout(
+// prepareShard renews the run upload of a shard with prepares_commit, and returns its ID. chunk may be nil.
+func (u *RunUpload) prepareShard(
 	ctx context.Context, shardID protocol.ShardID, chunk *protocol.CommitRecordChunk,
 ) (runUploadID uint64, _ error) {
-	return u.proposeCommand(ctx, shardID, u.target.Key, &protocol.Command{
-		RunUpload: &protocol.RunUploadName{Prefix: u.target.Key},
-		Operation: &protocol.Command_RenewRunUpload{RenewRunUpload: &protocol.RenewRunUpload{RecordChunk: chunk}},
-	})
+	renewal := &protocol.RenewRunUpload{RecordChunk: chunk, PreparesCommit: true}
+	command := &protocol.Command{Operation: &protocol.Command_RenewRunUpload{RenewRunUpload: renewal}}
+	return u.proposeCommand(ctx, shardID, u.target.Key, command)
+}
+
+func (u *RunUpload) addUnrecordedKey(key string) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.unrecordedKeys = append(u.unrecordedKeys, key)
+}
+
+func (u *RunUpload) findUnrecordedShards() map[protocol.ShardID]bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	shardIDs := map[protocol.ShardID]bool{}
+	for _, key := range u.unrecordedKeys {
+		shardIDs[u.getShardID(key)] = true
+	}
+	return shardIDs
+}
+
+// ForgetUnrecordedMembers follows LoadMembers, and runs beside no other call. It leaves the members that count for an
+// existing commit record: a client of v0.5.0 may have deleted the run's files, and staged them again.
+func (u *RunUpload) ForgetUnrecordedMembers() {
+	for _, key := range u.unrecordedKeys {
+		u.forgetMember(key)
+	}
 }
 
 // ForgetRecordedShard follows the commit of the manifest, which has closed the run upload that holds the record.
@@ -127,6 +156,11 @@ type CommitRecordID struct {
 	checksum   []byte
 }
 
+// HasChecksum compares CommitRecord.checksum. id may be nil.
+func (id *CommitRecordID) HasChecksum(checksum []byte) bool {
+	return (id != nil) && bytes.Equal(id.checksum, checksum)
+}
+
 // CommitRecord is a result of ReadCommitRecord.
 type CommitRecord struct {
 	ID      CommitRecordID
@@ -135,10 +169,35 @@ type CommitRecord struct {
 
 // ListCommitRecords returns those of all access keys whose prefixes begin with prefix, with one request to each
 // metadata server. After a change of leader, it may return a record twice.
-func (c *Client) ListCommitRecords(ctx context.Context, bucket, prefix string) (ids []CommitRecordID, _ error) {
+func (c *Client) ListCommitRecords(ctx context.Context, bucket, prefix string) ([]CommitRecordID, error) {
 	t, err := c.resolveTarget(ctx, bucket, prefix)
-	if (err != nil) || !c.SupportsCommitRecords() {
+	if err != nil {
 		return nil, err
+	}
+	return c.listShardRecords(ctx, t, ListShardIDs(c.GetSettings().ShardCount))
+}
+
+// FindCommitRecord returns the ID of the record that an access key has for prefix, or nil.
+func (c *Client) FindCommitRecord(ctx context.Context, bucket, prefix, ownerKeyID string) (*CommitRecordID, error) {
+	t, err := c.resolveTarget(ctx, bucket, prefix)
+	if err != nil {
+		return nil, err
+	}
+	ids, err := c.listShardRecords(ctx, t, []protocol.ShardID{c.getManifestShardID(t)})
+	for _, id := range ids {
+		if (id.target.Key == prefix) && (id.ownerKeyID == ownerKeyID) {
+			return &id, err
+		}
+	}
+	return nil, err
+}
+
+// listShardRecords returns the commit records of some shards whose prefixes begin with the key of t.
+func (c *Client) listShardRecords(
+	ctx context.Context, t Target, shardIDs []protocol.ShardID,
+) (ids []CommitRecordID, _ error) {
+	if !c.SupportsCommitRecords() {
+		return nil, nil
 	}
 	var mutex sync.Mutex
 	query := func(send sendFunction, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
@@ -152,7 +211,7 @@ func (c *Client) ListCommitRecords(ctx context.Context, bucket, prefix string) (
 		}
 		return redirects, err
 	}
-	err = c.queryShards(ctx, t.bucketID, ListShardIDs(c.GetSettings().ShardCount), query)
+	err := c.queryShards(ctx, t.bucketID, shardIDs, query)
 	return ids, t.wrapError("list the commit records of", err)
 }
 
@@ -193,8 +252,22 @@ func (c *Client) DiscardCommitRecord(ctx context.Context, id CommitRecordID) err
 	return id.target.wrapError("discard the commit record of", err)
 }
 
+// AbortIdleCommit discards one shard's part of a run upload, unless that has been renewed since it was listed.
+func (c *Client) AbortIdleCommit(ctx context.Context, bucket string, part protocol.IdleCommit) error {
+	return c.RunWithKey(ctx, "abort run upload of", bucket, part.Prefix, func(t Target) error {
+		abort := &protocol.AbortRunUpload{LastActiveMs: &part.LastActiveMs}
+		command := &protocol.Command{
+			RunUpload: &protocol.RunUploadName{Prefix: part.Prefix, OwnerKeyId: part.OwnerKeyID},
+			Operation: &protocol.Command_AbortRunUpload{AbortRunUpload: abort},
+		}
+		_, err := c.proposeToShard(ctx, part.ShardID, t, command, ErrUnavailable)
+		return err
+	})
+}
+
 // ReadCommitRecord returns nil if the run upload has no record, or loses it during the call.
-func (u *RunUpload) ReadCommitRecord(ctx context.Context) (*CommitRecord, error) {
+// Unless expected is nil, it also returns nil for any other record, without reading that.
+func (u *RunUpload) ReadCommitRecord(ctx context.Context, expected *protocol.CommitRecord) (*CommitRecord, error) {
 	readChunk := func(ctx context.Context, index uint32) (*protocol.ListMembersResponse, error) {
 		request := u.newListMembersRequest()
 		request.ShardId, request.RecordChunkIndex = u.getManifestShardID(), &index
@@ -204,7 +277,7 @@ func (u *RunUpload) ReadCommitRecord(ctx context.Context) (*CommitRecord, error)
 	}
 	first, err := readChunk(ctx, 0)
 	record := first.CommitRecord
-	if (err != nil) || (record.GetChunkCount() == 0) {
+	if (err != nil) || (record.GetChunkCount() == 0) || ((expected != nil) && !expected.EqualVT(record)) {
 		return nil, err
 	}
 	chunks := make([][]byte, min(record.ChunkCount, protocol.MaxRecordChunkCount))
@@ -220,11 +293,27 @@ func (u *RunUpload) ReadCommitRecord(ctx context.Context) (*CommitRecord, error)
 		return nil, err
 	}
 	decoded := &CommitRecord{ID: CommitRecordID{target: u.target, checksum: record.Checksum}}
-	err = decoded.Content.UnmarshalVT(encoded)
+	err = decodeRecordContent(encoded, &decoded.Content)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: decode the commit record: %w", ErrInvalidManifest, err)
 	}
 	return decoded, nil
+}
+
+// decodeRecordContent bounds the memory of content by a multiple of the encoding, which any access key may have sent.
+func decodeRecordContent(encoded []byte, content *protocol.CommitRecordContent) error {
+	// Each RecordedUpload has a checksum of minUploadBytes.
+	const maxOtherFieldCount, minUploadBytes = 16, 16
+	maxFieldCount := maxOtherFieldCount + len(encoded)/minUploadBytes
+	for fieldCount, remainder := 1, encoded; len(remainder) > 0; fieldCount++ {
+		_, _, length := protowire.ConsumeField(remainder)
+		if (length < 0) || (fieldCount > maxFieldCount) {
+			return fmt.Errorf("field %d of %d bytes is malformed, or exceeds the limit of %d fields",
+				fieldCount, len(encoded), maxFieldCount)
+		}
+		remainder = remainder[length:]
+	}
+	return content.UnmarshalVT(encoded)
 }
 
 // RestoreUpload gives the member of recorded.Key the content of its record, if it still has the recorded parts.

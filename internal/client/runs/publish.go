@@ -70,12 +70,14 @@ type publication struct {
 	isDirectoryVerified bool
 	// markerID is CommitRecordContent.marker_id, for scan.
 	markerID uint64
-	// hasSentCommitRecord is set once the stager's members may outlast stage_timeout.
+	// hasSentCommitRecord is set once another process may finish the call's commit.
 	hasSentCommitRecord bool
+	// isRecorded is set if manifest is the state that another process has verified. No local file is opened then.
+	isRecorded bool
 	// incompleteRecord is set while the run upload has a commit record that lacks a file.
 	incompleteRecord *incompleteRecord
-	// finishedCommit is set once the call has published the state of a commit record.
-	finishedCommit *finishedCommit
+	// hasFinishedRecord is set once the call has published the state of a commit record.
+	hasFinishedRecord bool
 	// writtenVersions corresponds to the states of scan. It holds the version that was written since the latest intent,
 	// and so needs no renewal, or 0.
 	writtenVersions []atomic.Uint64
@@ -105,8 +107,8 @@ type publication struct {
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices, unless a matching
 // manifest lacks its content type.
 // If that call had begun to commit invisible files, it publishes their state, and then compares the directory with it.
-// With Until and the marker of that call, a difference is only a warning.
-// So a call that leaves such a state fails with ErrOutcomeUnknown.
+// With Until and the marker of that call, a difference is only a warning. Without a repetition, the cluster publishes
+// that state after stage_timeout. So a call that leaves such a state fails with ErrOutcomeUnknown.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.
@@ -129,7 +131,7 @@ func (c *Client) Publish(
 	run, err := publish(ctx, directory)
 	isAborted := p.closeStager(ctx, err)
 	err = p.explainRecordedFailure(ctx, err, isAborted)
-	if (p.finishedCommit != nil) && errors.Is(err, objectio.ErrPreconditionFailed) {
+	if p.hasFinishedRecord && errors.Is(err, objectio.ErrPreconditionFailed) {
 		err = fmt.Errorf("the run is now published in the state that an interrupted publish had verified, "+
 			"and the directory differs from that: %w", err)
 	}
@@ -385,6 +387,10 @@ func (p *publication) restoreRun(ctx context.Context, run RunInfo) error {
 	if err != nil {
 		return err
 	}
+	if p.isDirectoryVerified && slices.EqualFunc(published.Files, p.manifest.Files, ManifestFile.hasSameContent) {
+		// Another process has finished this call's commit.
+		return p.protectFiles(ctx)
+	}
 	p.isStored = false
 	p.isDirectoryVerified = false
 	p.manifest = published
@@ -592,6 +598,10 @@ func (p *publication) describeObject(
 func (p *publication) uploadFile(
 	ctx context.Context, file *ManifestFile, options objectio.PutOptions,
 ) (info objectio.ObjectInfo, err error) {
+	if p.isRecorded {
+		return objectio.ObjectInfo{}, fmt.Errorf("%w: the recorded file %q is not stored", objectio.ErrFileChanged,
+			file.Path)
+	}
 	options.IsImmutable = true
 	options.Size = file.Size
 	options.HasSize = true

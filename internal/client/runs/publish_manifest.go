@@ -33,6 +33,9 @@ func (p *publication) putManifest(
 	if p.fingerprint.hash != nil {
 		metadata[fingerprintMetadataName] = p.fingerprint.encodeFingerprint(index.Checksum)
 	}
+	if p.isRecorded && (p.markerID != 0) {
+		metadata[markerMetadataName] = encodeMarkerID(p.markerID, index.Checksum)
+	}
 	key := joinKey(p.prefix, ManifestName)
 	options := objectio.PutOptions{Condition: condition, Size: sizeBytes, IsImmutable: true, SystemMetadata: metadata}
 	objectio.SkipProbe(&options)

@@ -21,13 +21,10 @@ import (
 
 // The members of a run become visible shard by shard, and then accept no other content. So a publisher first stores
 // the verified manifest as a commit record, and a later one finishes that commit before it replaces any member.
-// See journal/commit-records.md.
+// Without a later one, a CommitResolver does. See journal/commit-records.md.
 
-// finishedCommit is the result of finishRecordedCommit.
-type finishedCommit struct {
-	run      RunInfo
-	markerID uint64
-}
+// markerMetadataName is the key of encodeMarkerID's result in the system metadata of a manifest from a commit record.
+const markerMetadataName = "cpstore-marker"
 
 // incompleteRecord describes a commit record that finishRecordedCommit could not finish.
 type incompleteRecord struct {
@@ -58,18 +55,14 @@ func (p *publication) recordCommit(ctx context.Context, intent objectio.Conditio
 // explainRecordedFailure converts callErr to ErrOutcomeUnknown if the call's commit record may be, or has been,
 // finished. It does not wrap callErr then, whose sentinel means that the run will never be committed.
 func (p *publication) explainRecordedFailure(ctx context.Context, callErr error, isAborted bool) error {
-	isFinished := p.finishedCommit != nil
 	switch {
 	case (callErr == nil) || !p.hasSentCommitRecord || errors.Is(callErr, objectio.ErrOutcomeUnknown):
 		return callErr
-	case errors.Is(callErr, objectio.ErrPreconditionFailed) && (isAborted || isFinished):
-		return callErr
-	case errors.Is(callErr, objectio.ErrFileChanged) && !isFinished:
-		// The call has needed a local file again, so the record lacks that one.
+	case errors.Is(callErr, objectio.ErrPreconditionFailed) && (isAborted || p.hasFinishedRecord):
 		return callErr
 	}
-	err := fmt.Errorf("%w: the commit has begun, and the next publish with this access key may finish it, "+
-		"so repeat this one: %s", objectio.ErrOutcomeUnknown, callErr.Error())
+	err := fmt.Errorf("%w: the commit has begun, and the cluster may finish it, "+
+		"so repeat this publish: %s", objectio.ErrOutcomeUnknown, callErr.Error())
 	if ctx.Err() != nil {
 		return errors.Join(err, ctx.Err())
 	}
@@ -95,17 +88,19 @@ func (p *publication) finishRecordedCommit(ctx context.Context) error {
 		return nil
 	}
 	p.incompleteRecord = nil
-	record, err := p.stager.upload.ReadCommitRecord(ctx)
+	record, err := p.stager.upload.ReadCommitRecord(ctx, nil)
 	if record == nil {
 		return err
 	}
 	p.incompleteRecord = &incompleteRecord{id: record.ID, markerID: record.Content.MarkerId}
 	recorded, err := p.loadRecordedPublication(ctx, &record.Content)
+	if err == nil {
+		err = recorded.loadRecordedMembers(ctx, record.Content.Uploads)
+	}
 	if err != nil {
 		return err
 	}
-	recorded.resetRecoveryView(ctx)
-	isIncomplete, err := recorded.lacksRecordedFile(ctx)
+	isIncomplete, err := recorded.lacksRecordedFile(ctx, recorded.stager.isStaged)
 	if isIncomplete || (err != nil) {
 		return err
 	}
@@ -126,7 +121,7 @@ func (p *publication) finishRecordedCommit(ctx context.Context) error {
 		return err
 	}
 	p.incompleteRecord = nil
-	p.finishedCommit = &finishedCommit{run: run, markerID: record.Content.MarkerId}
+	p.hasFinishedRecord = true
 	if recorded.hasVisibleObjects.Load() {
 		err = recorded.finishCommittedRun(ctx, run.ManifestInfo)
 	}
@@ -158,53 +153,73 @@ func (f *follower) discardRecordOfOtherMarker(ctx context.Context) error {
 	return f.discardIncompleteRecord(ctx)
 }
 
-// loadRecordedPublication returns the publication that has written record, as it was after verifyStagedFiles.
-// Its scan has no states, so it accepts no local file.
+// newRecordedPublication returns a publication to the prefix of p, whose files are stored and verified.
+// It resets their versions.
+func (p *publication) newRecordedPublication(manifest Manifest) *publication {
+	for index := range manifest.Files {
+		manifest.Files[index].Version = 0
+	}
+	return &publication{
+		client: p.client, bucket: p.bucket, prefix: p.prefix,
+		options: PublishOptions{Concurrency: p.options.Concurrency},
+		scan:    localRun{directory: p.directory}.newExpectedScan(manifest), manifest: manifest,
+		isRecorded: true, isStored: true, isDirectoryVerified: true,
+		writtenVersions: make([]atomic.Uint64, len(manifest.Files)),
+	}
+}
+
+// loadRecordedPublication returns the publication that has written record. After its loadRecordedMembers, it is as it
+// was after verifyStagedFiles.
 func (p *publication) loadRecordedPublication(
 	ctx context.Context, record *protocol.CommitRecordContent,
 ) (*publication, error) {
-	manifest, err := decodeManifest(flate.NewReader(bytes.NewReader(record.Manifest)), int64(record.ManifestBytes), nil)
+	sizeBytes := int64(min(record.ManifestBytes, maxManifestBytes))
+	source := io.LimitReader(flate.NewReader(bytes.NewReader(record.Manifest)), sizeBytes)
+	manifest, err := decodeManifest(source, sizeBytes, nil)
 	if err != nil {
-		return nil, err
+		// No read of source fails for another reason.
+		return nil, fmt.Errorf("%w in the commit record: %w", objectio.ErrInvalidManifest, err)
 	}
 	upload, err := p.client.objects.OpenRunUpload(ctx, p.bucket, joinKey(p.prefix, ""))
 	if err != nil {
 		return nil, err
 	}
-	recorded := &publication{
-		client: p.client, bucket: p.bucket, prefix: p.prefix,
-		options: PublishOptions{Concurrency: p.options.Concurrency},
-		scan:    localRun{directory: p.directory}.newExpectedScan(manifest), manifest: manifest,
-		isStored: true, isDirectoryVerified: true, writtenVersions: make([]atomic.Uint64, len(manifest.Files)),
-	}
+	recorded := p.newRecordedPublication(manifest)
+	recorded.markerID = record.MarkerId
 	recorded.stager = &stager{publication: recorded, upload: upload}
 	recorded.stager.setScan(recorded.scan)
 	for index := range manifest.Files {
 		file := &manifest.Files[index]
-		file.Version = 0
 		recorded.stager.findFile(file.Path).entry = newTrackedEntry(file)
 	}
-	err = recorded.loadMembers(ctx)
+	return recorded, nil
+}
+
+// loadRecordedMembers begins the try of a result of loadRecordedPublication.
+func (p *publication) loadRecordedMembers(ctx context.Context, uploads []*protocol.RecordedUpload) error {
+	err := p.loadMembers(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	p.stager.upload.ForgetUnrecordedMembers()
+	p.resetRecoveryView(ctx)
 	restoreUpload := func(ctx context.Context, described **protocol.RecordedUpload) error {
-		file, isListed := findFile(manifest.Files, strings.TrimPrefix((*described).Key, joinKey(p.prefix, "")))
+		file, isListed := findFile(p.manifest.Files, strings.TrimPrefix((*described).Key, joinKey(p.prefix, "")))
 		if !isListed {
 			return nil
 		}
-		return upload.RestoreUpload(ctx, *described, file.getContent())
+		return p.stager.upload.RestoreUpload(ctx, *described, file.getContent())
 	}
 	getWeight := func(**protocol.RecordedUpload) int64 { return 0 }
-	return recorded, forEachTransfer(ctx, record.Uploads, getWeight, p.options.Concurrency, restoreUpload)
+	return forEachTransfer(ctx, uploads, getWeight, p.options.Concurrency, restoreUpload)
 }
 
 // lacksRecordedFile reports whether a file is neither stored nor, under an absent key, a member. It follows
-// loadMembers, so it finds a file that another process commits meanwhile.
-func (p *publication) lacksRecordedFile(ctx context.Context) (bool, error) {
+// loadRecordedMembers, so it finds a file that another process commits meanwhile. It calls hasMember concurrently.
+func (p *publication) lacksRecordedFile(ctx context.Context, hasMember func(ManifestFile) bool) (bool, error) {
 	return p.findKeyState(ctx, false, func(file *ManifestFile, state objectio.KeyState) bool {
 		if state.Info.Version == 0 {
-			return !p.stager.isStaged(*file)
+			return !hasMember(*file)
 		}
 		return MatchFile(state.Info, *file) == FileDiffers
 	})
@@ -216,22 +231,80 @@ func (f *follower) computeMarkerID(marker markerTimes) uint64 {
 		marker.changedAt.UnixNano(), f.options.Exclude, f.options.FollowsLinks)) | 1
 }
 
-// resumeRecordedCommit is finishRecordedCommit. If the directory still has the marker of the record, it returns that
-// run, as the interrupted call would have, and warns of the later changes.
+// encodeMarkerID includes the checksum of the manifest, since a program may copy its metadata to other content.
+func encodeMarkerID(markerID uint64, manifestChecksum objectio.Checksum) string {
+	hash := xxh3.Hash128(binary.BigEndian.AppendUint64(manifestChecksum[:], markerID))
+	return objectio.Checksum(hash.Bytes()).String()
+}
+
+// resumeRecordedCommit is finishRecordedCommit. If any process has finished a record whose marker the directory still
+// has, it returns that run, as the interrupted call would have, and warns of the later changes.
 func (f *follower) resumeRecordedCommit(ctx context.Context) (_ RunInfo, isPublished bool, _ error) {
 	err := f.client.retryCommit(ctx, func() error { return f.finishRecordedCommit(ctx) })
-	if (err != nil) || (f.finishedCommit == nil) || !f.marker.hasSeenMarker() {
+	if (err != nil) || !f.marker.hasSeenMarker() {
 		return RunInfo{}, false, err
 	}
-	run := f.finishedCommit.run
+	run, err := f.readRecordedRun(ctx)
+	if run == nil {
+		return RunInfo{}, false, err
+	}
 	scan, marker, err := f.scanWithMarker(ctx)
-	if (err != nil) || (f.computeMarkerID(marker) != f.finishedCommit.markerID) {
+	recordedMarker, checksum := run.ManifestInfo.SystemMetadata[markerMetadataName], run.ManifestInfo.Checksum
+	if (err != nil) || (recordedMarker != encodeMarkerID(f.computeMarkerID(marker), checksum)) {
 		return RunInfo{}, false, err
 	}
 	err = f.checkPublishedDigests(run.Manifest)
+	if err == nil {
+		err = f.confirmRecordedRun(ctx, *run)
+	}
+	if errors.Is(err, objectio.ErrFileChanged) {
+		// Only the directory can restore a deleted file.
+		return RunInfo{}, false, nil
+	}
 	if err != nil {
 		return RunInfo{}, false, err
 	}
+	f.reportLaterChanges(scan, *run)
+	return *run, true, nil
+}
+
+// readRecordedRun returns the published run if that has markerMetadataName, and otherwise nil.
+func (f *follower) readRecordedRun(ctx context.Context) (*RunInfo, error) {
+	if !f.client.objects.SupportsCommitRecords() {
+		return nil, nil
+	}
+	info, err := f.client.objects.Stat(ctx, f.bucket, joinKey(f.prefix, ManifestName))
+	if (err == nil) && (info.SystemMetadata[markerMetadataName] != "") {
+		var run RunInfo
+		run, err = f.readPublishedRun(ctx)
+		if err == nil {
+			return &run, nil
+		}
+	}
+	if errors.Is(err, objectio.ErrNotFound) {
+		return nil, nil
+	}
+	return nil, err
+}
+
+// confirmRecordedRun renews the files and the manifest of a published run, without the directory.
+func (f *follower) confirmRecordedRun(ctx context.Context, run RunInfo) error {
+	manifest := run.Manifest
+	manifest.Files = slices.Clone(manifest.Files)
+	recorded := f.newRecordedPublication(manifest)
+	recorded.resetRecoveryView(ctx)
+	err := recorded.protectFiles(ctx)
+	if err == nil {
+		_, err = recorded.confirmManifest(ctx, run)
+	}
+	if (err == nil) && recorded.hasVisibleObjects.Load() {
+		err = recorded.finishCommittedRun(ctx, run.ManifestInfo)
+	}
+	return err
+}
+
+// reportLaterChanges warns of the differences between scan and run.
+func (f *follower) reportLaterChanges(scan *directoryScan, run RunInfo) {
 	changes := compareStructure(scan.manifest, run.Manifest)
 	for _, local := range scan.manifest.Files {
 		listed, isListed := findFile(run.Manifest.Files, local.Path)
@@ -244,5 +317,4 @@ func (f *follower) resumeRecordedCommit(ctx context.Context) (_ RunInfo, isPubli
 		f.nextWarningAt = time.Time{}
 		f.reportWarning(newRunError(objectio.ErrFileChanged, summary, changes))
 	}
-	return run, true, nil
 }

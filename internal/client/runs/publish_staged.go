@@ -51,7 +51,7 @@ func (p *publication) startStager(ctx context.Context, upload *objectio.RunUploa
 	}}
 }
 
-// closeStager discards the run upload after a successful call, and if a refusal would leave it for multipart_timeout.
+// closeStager discards the run upload after a successful call, and if a refusal would leave its commit record.
 // After any other failure, the next call continues it.
 func (p *publication) closeStager(ctx context.Context, callErr error) (isAborted bool) {
 	if p.stager == nil {
@@ -62,11 +62,11 @@ func (p *publication) closeStager(ctx context.Context, callErr error) (isAborted
 		p.stager.upload.ForgetRecordedShard()
 	}
 	isRefused := errors.Is(callErr, objectio.ErrPreconditionFailed)
-	if (callErr == nil) || (p.finishedCommit != nil) || (isRefused && p.hasSentCommitRecord) {
+	if (callErr == nil) || p.hasFinishedRecord || (isRefused && p.hasSentCommitRecord) {
 		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
 		defer cancel()
 		abort := p.stager.upload.Abort
-		if (p.options.Until != "") || (p.finishedCommit != nil) {
+		if (p.options.Until != "") || p.hasFinishedRecord {
 			// The directory may have lost files that an earlier call has staged.
 			abort = p.stager.upload.AbortInAllShards
 		}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -11,9 +12,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// A commit record lets any process of its access key finish the commit of a run. See journal/commit-records.md.
+// A commit record lets any process of its access key, or a server on its behalf, finish the commit of a run.
+// See journal/commit-records.md.
 //
-// Invariant: all records of one prefix have the same files_hash.
+// Invariants: all records of one prefix have the same files_hash. No intent with CommitRecordSourceID outlasts the
+// removal of one of them.
 
 // recordChunkFlag, added to the ID of a run upload, gives the ID whose inline members are the chunks of its records.
 // So no listing or commit finds them, and releaseMembers deletes them.
@@ -25,8 +28,10 @@ const recordChecksumSize = 16
 func validateRecordCommand(command *protocol.Command) error {
 	chunk := command.GetRenewRunUpload().GetRecordChunk()
 	record := chunk.GetRecord()
+	abort := command.GetAbortRunUpload()
+	isConditionalAbort := (abort != nil) && ((len(abort.RecordChecksum) > 0) || (abort.LastActiveMs != nil))
 	switch {
-	case (chunk == nil) && (len(command.GetAbortRunUpload().GetRecordChecksum()) == 0):
+	case (chunk == nil) && !isConditionalAbort:
 		return nil
 	case command.Revision < protocol.Revision5:
 		// The sender has seen that revision in a later map.
@@ -96,6 +101,41 @@ func (t *transaction) closeRecordedRunUploads() {
 	for _, runUpload := range t.listRecordedRunUploads(strings.TrimSuffix(t.command.Key, runfence.ManifestName)) {
 		t.closeRunUpload(t.command.BucketId, runUpload)
 	}
+}
+
+// abortRecordIntent precedes the removal of the commit record of runUpload, if it has one.
+func (t *transaction) abortRecordIntent(bucketID protocol.BucketID, runUpload *row.RunUpload) {
+	if runUpload.CommitRecord == nil {
+		return
+	}
+	key := t.makeIntentKey(bucketID, runUpload.Name.Prefix+runfence.ManifestName)
+	intent := &row.Intent{}
+	if t.getRow(key, intent) && (intent.SourceId == protocol.CommitRecordSourceID) {
+		t.deleteRow(key)
+	}
+}
+
+// ListIdleCommits reads every run upload of this replica. Its result has no ShardID, and may be outdated.
+func (s *Shard) ListIdleCommits(db *pebble.DB, stageTimeoutMs uint64) ([]protocol.IdleCommit, error) {
+	shardTimeMs := s.GetStats().ShardTimeMs
+	return runSnapshotQuery(s, db, func(r *reader) (commits []protocol.IdleCommit, _ error) {
+		for key, value := range r.scanPrefix(r.makeKey(tableRunUploads)) {
+			runUpload := &row.RunUpload{}
+			if !r.decodeRow(key, value, runUpload) {
+				break
+			}
+			awaitsRecord := runUpload.UsesStageTimeout && (runUpload.PreparedIndex != 0)
+			hasBegunCommit := (runUpload.CommitRecord != nil) || awaitsRecord
+			if hasBegunCommit && (runUpload.LastActiveMs+stageTimeoutMs < shardTimeMs) {
+				commits = append(commits, protocol.IdleCommit{
+					BucketID: protocol.BucketID(binary.BigEndian.Uint32(r.trimTable(key))),
+					Prefix:   runUpload.Name.Prefix, OwnerKeyID: runUpload.Name.OwnerKeyId,
+					LastActiveMs: runUpload.LastActiveMs, Record: runUpload.CommitRecord,
+				})
+			}
+		}
+		return commits, nil
+	})
 }
 
 // ReadCommitRecord answers a request with record_chunk_index. The chunk is empty if the record has no such index.

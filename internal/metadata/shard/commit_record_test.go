@@ -89,3 +89,52 @@ func TestAbortWithAChecksumRemovesOnlyThatCommitRecord(t *testing.T) {
 	r.requireSuccess(newRecordChunk("other", 2, intentIndex))
 	r.requireMemberOutcomes(r.newCommitMembers("run/a"), kindCommitted)
 }
+
+func TestPreparedRunUploadIsAbortedOnlyIfStillIdle(t *testing.T) {
+	r := newReplica(t)
+	propose := func(command *protocol.Command) {
+		command.RunUpload.UsesStageTimeout = true
+		r.requireSuccess(command)
+	}
+	listIdleCommits := func() []protocol.IdleCommit {
+		commits, err := r.shard.ListIdleCommits(r.db, testStageTimeoutMs)
+		require.NoError(t, err)
+		return commits
+	}
+	abort := func(commit protocol.IdleCommit) {
+		propose(addRunUpload(newCommand(testRunPrefix, &protocol.AbortRunUpload{LastActiveMs: &commit.LastActiveMs})))
+	}
+	staging := r.newStagePack("run/a")
+	propose(staging)
+	propose(addRunUpload(newCommand(testRunPrefix, &protocol.RenewRunUpload{PreparesCommit: true})))
+	require.Empty(t, listIdleCommits())
+	r.advanceTime(2 * testStageTimeoutMs)
+	outdated := listIdleCommits()[0]
+	propose(addRunUpload(newCommand(testRunPrefix, &protocol.RenewRunUpload{})))
+	abort(outdated)
+	r.advanceTime(2 * testStageTimeoutMs)
+	r.requireVerdict(verdictKeep, staging.GetPack().Stripe)
+	abort(listIdleCommits()[0])
+	require.Empty(t, listIdleCommits())
+	r.requireNoLeak()
+}
+
+func TestRemovalOfACommitRecordAbortsOnlyTheIntentOfItsResolver(t *testing.T) {
+	removals := map[string]func() *protocol.Command{
+		"abort": func() *protocol.Command { return newCommand(testRunPrefix, &protocol.AbortRunUpload{}) },
+		"discard": func() *protocol.Command {
+			return newCommand(testRunPrefix, &protocol.AbortRunUpload{RecordChecksum: make([]byte, recordChecksumSize)})
+		},
+	}
+	for name, newRemoval := range removals {
+		t.Run(name, func(t *testing.T) {
+			for _, sourceID := range []uint64{1, protocol.CommitRecordSourceID} {
+				r := newReplica(t)
+				opening := newCommand(manifestKey, &protocol.OpenIntent{SourceId: sourceID})
+				r.requireSuccess(newRecordChunk("owner", 1, r.requireSuccess(opening).IntentIndex))
+				r.requireSuccess(addRunUpload(newRemoval()))
+				require.Equal(t, sourceID == 1, r.fenceManifest(true).HasIntent)
+			}
+		})
+	}
+}

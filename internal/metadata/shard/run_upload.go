@@ -129,6 +129,9 @@ func (t *transaction) renewRunUpload() uint64 {
 		t.startTimer(selectTimerQueue(runUpload), t.state.ShardTimeMs, t.index, timer)
 	}
 	runUpload.UsesStageTimeout = runUpload.UsesStageTimeout && usesStageTimeout
+	if t.command.GetRenewRunUpload().GetPreparesCommit() && (t.getRevision() >= protocol.Revision5) {
+		runUpload.PreparedIndex = t.index
+	}
 	runUpload.LastActiveMs = t.state.ShardTimeMs
 	runUpload.ActiveUnixMs = t.command.LeaderUnixMs
 	t.setRow(t.makeRunUploadKey(bucketID, name), runUpload)
@@ -137,7 +140,7 @@ func (t *transaction) renewRunUpload() uint64 {
 }
 
 func selectTimerQueue(runUpload *row.RunUpload) queue {
-	if runUpload.UsesStageTimeout {
+	if runUpload.UsesStageTimeout && (runUpload.PreparedIndex == 0) {
 		return queueStageTimers
 	}
 	return queueMultipartTimers
@@ -146,6 +149,7 @@ func selectTimerQueue(runUpload *row.RunUpload) queue {
 // closeRunUpload hides the members at once, since no later run upload has the same ID. Ticks then release them.
 func (t *transaction) closeRunUpload(bucketID protocol.BucketID, runUpload *row.RunUpload) {
 	t.deleteRow(t.makeRunUploadKey(bucketID, runUpload.Name))
+	t.abortRecordIntent(bucketID, runUpload)
 	suffix := rowKey{memberReleaseTag}.addBucketID(bucketID)
 	t.queueRelease(runUpload.Id, suffix)
 	if runUpload.HasRecordChunks {
@@ -200,12 +204,16 @@ func (t *transaction) applyAbortRunUpload() *protocol.Error {
 		return err
 	}
 	runUpload := t.findRunUpload()
-	checksum := t.command.GetAbortRunUpload().GetRecordChecksum()
+	abort := t.command.GetAbortRunUpload()
+	checksum := abort.GetRecordChecksum()
+	isRevision5 := t.getRevision() >= protocol.Revision5
 	switch {
 	case runUpload == nil:
-	case (len(checksum) == 0) || (t.getRevision() < protocol.Revision5):
+	case isRevision5 && (abort.LastActiveMs != nil) && (*abort.LastActiveMs != runUpload.LastActiveMs):
+	case (len(checksum) == 0) || !isRevision5:
 		t.closeRunUpload(t.command.BucketId, runUpload)
 	case bytes.Equal(checksum, runUpload.CommitRecord.GetChecksum()):
+		t.abortRecordIntent(t.command.BucketId, runUpload)
 		runUpload.CommitRecord = nil
 		t.setRow(t.makeRunUploadKey(t.command.BucketId, runUpload.Name), runUpload)
 	}
@@ -240,6 +248,9 @@ func (t *transaction) mayHaveEarlierMembers(runUploadID uint64) bool {
 func (t *transaction) replaceMember(runUploadID uint64, key string, member *row.Member) {
 	if t.mayHaveEarlierMembers(runUploadID) {
 		t.dropMember(t.command.BucketId, runUploadID, key)
+	}
+	if (t.getRevision() >= protocol.Revision5) && !t.command.RunUpload.SupportsCommitRecords {
+		member.UnrecordedIndex = t.index
 	}
 	t.setRow(t.makeMemberKey(runUploadID, key), member)
 }

@@ -36,12 +36,13 @@ func (s *Shard) ListMembers(
 				break
 			}
 			memberKey := string(key[len(rows):])
+			isUnrecorded := member.UnrecordedIndex > runUpload.PreparedIndex
 			if check.isMemberLost(request.BucketId, memberKey, member) {
 				member = &row.Member{}
 			}
 			response.Members = append(response.Members, &protocol.StagedMember{
 				Key: memberKey, Size: member.Content.GetSize(), Checksum: member.Content.GetChecksum(),
-				UploadId: member.UploadId,
+				UploadId: member.UploadId, IsUnrecorded: isUnrecorded,
 			})
 		}
 		return response, nil

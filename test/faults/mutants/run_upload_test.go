@@ -9,6 +9,7 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 		recordPath   = "internal/metadata/shard/commit_record.go"
 		statePath    = "internal/base/localfile/state.go"
 		stagedPath   = runsDirectory + "publish_staged.go"
+		resolverPath = runsDirectory + "commit_resolver.go"
 		untilPath    = runsDirectory + "until.go"
 		endTest      = "TestEveryEndOfARunUploadReleasesItsMembers"
 	)
@@ -97,6 +98,26 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 		"records-agree": {
 			substitution{recordPath, "if hasOtherFiles && (", "if hasOtherFiles && false && ("},
 			shardPackage, "TestCommitRecordsOfAPrefixAgree",
+		},
+		"abort-needs-idleness": {
+			substitution{shardPath, "(*abort.LastActiveMs != runUpload.LastActiveMs)", "false"},
+			shardPackage, "TestPreparedRunUploadIsAbortedOnlyIfStillIdle",
+		},
+		"abort-needs-absent-record": {
+			substitution{resolverPath, "(recordID == nil)", "(true || (recordID == nil))"},
+			"./client", "TestIdleCommitOutlastsAnOutage",
+		},
+		"discard-aborts-resolver": {
+			substitution{recordPath, "(intent.SourceId == protocol.CommitRecordSourceID)", "false"},
+			shardPackage, "TestRemovalOfACommitRecordAbortsOnlyTheIntentOfItsResolver",
+		},
+		"resolver-checks-record": {
+			substitution{resolverPath, "\t\tif !recordID.HasChecksum(", "\t\tif false && !recordID.HasChecksum("},
+			"./client", "TestResolverCommitsNoManifestAfterARemoval",
+		},
+		"unrecorded-members": {
+			substitution{runsDirectory + "publish_record.go", "p.stager.upload.ForgetUnrecordedMembers()", ""},
+			"./client", "TestEarlierReleaseDoesNotCompleteTheRecordOfARemovedRun",
 		},
 		"staging-without-deletes": {
 			substitution{stagedPath, "(!mayDelete || p.isWriteOnce())", "mayDelete && false"},

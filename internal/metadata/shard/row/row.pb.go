@@ -1678,8 +1678,10 @@ type RunUpload struct {
 	HasRecordChunks bool `protobuf:"varint,7,opt,name=has_record_chunks,json=hasRecordChunks,proto3" json:"has_record_chunks,omitempty"`
 	// From Revision5: every command has had RunUploadName.uses_stage_timeout. That field of name has no meaning.
 	UsesStageTimeout bool `protobuf:"varint,8,opt,name=uses_stage_timeout,json=usesStageTimeout,proto3" json:"uses_stage_timeout,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From Revision5: the log index of the latest RenewRunUpload.prepares_commit, or 0.
+	PreparedIndex uint64 `protobuf:"varint,9,opt,name=prepared_index,json=preparedIndex,proto3" json:"prepared_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunUpload) Reset() {
@@ -1768,16 +1770,25 @@ func (x *RunUpload) GetUsesStageTimeout() bool {
 	return false
 }
 
+func (x *RunUpload) GetPreparedIndex() uint64 {
+	if x != nil {
+		return x.PreparedIndex
+	}
+	return 0
+}
+
 // Member is a file of a run upload. It has either upload_id, or content with at most one of inline_data and span.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only size, checksum and crc64 are set.
-	Content       *protocol.Object `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	InlineData    []byte           `protobuf:"bytes,2,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
-	Span          *protocol.Span   `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
-	UploadId      []byte           `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Content    *protocol.Object `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	InlineData []byte           `protobuf:"bytes,2,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
+	Span       *protocol.Span   `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	UploadId   []byte           `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// From Revision5: the log index of the staging command, if that lacked RunUploadName.supports_commit_records.
+	UnrecordedIndex uint64 `protobuf:"varint,5,opt,name=unrecorded_index,json=unrecordedIndex,proto3" json:"unrecorded_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -1836,6 +1847,13 @@ func (x *Member) GetUploadId() []byte {
 		return x.UploadId
 	}
 	return nil
+}
+
+func (x *Member) GetUnrecordedIndex() uint64 {
+	if x != nil {
+		return x.UnrecordedIndex
+	}
+	return 0
 }
 
 type Part struct {
@@ -2305,7 +2323,7 @@ const file_row_proto_rawDesc = "" +
 	"\n" +
 	"created_ms\x18\xe6\x01 \x01(\x04H\x00R\tcreatedMs\x88\x01\x01\x12\x1c\n" +
 	"\tis_member\x18\x90\x03 \x01(\bR\bisMemberB\r\n" +
-	"\v_created_ms\"\xd1\x02\n" +
+	"\v_created_ms\"\xf8\x02\n" +
 	"\tRunUpload\x12*\n" +
 	"\x04name\x18\x01 \x01(\v2\x16.cpstore.RunUploadNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12$\n" +
@@ -2314,13 +2332,15 @@ const file_row_proto_rawDesc = "" +
 	"\x0eactive_unix_ms\x18\x05 \x01(\x03R\factiveUnixMs\x12:\n" +
 	"\rcommit_record\x18\x06 \x01(\v2\x15.cpstore.CommitRecordR\fcommitRecord\x12*\n" +
 	"\x11has_record_chunks\x18\a \x01(\bR\x0fhasRecordChunks\x12,\n" +
-	"\x12uses_stage_timeout\x18\b \x01(\bR\x10usesStageTimeout\"\x94\x01\n" +
+	"\x12uses_stage_timeout\x18\b \x01(\bR\x10usesStageTimeout\x12%\n" +
+	"\x0eprepared_index\x18\t \x01(\x04R\rpreparedIndex\"\xbf\x01\n" +
 	"\x06Member\x12)\n" +
 	"\acontent\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\acontent\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
 	"inlineData\x12!\n" +
 	"\x04span\x18\x03 \x01(\v2\r.cpstore.SpanR\x04span\x12\x1b\n" +
-	"\tupload_id\x18\x04 \x01(\fR\buploadId\"\x8a\x01\n" +
+	"\tupload_id\x18\x04 \x01(\fR\buploadId\x12)\n" +
+	"\x10unrecorded_index\x18\x05 \x01(\x04R\x0funrecordedIndex\"\x8a\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
 	"\x0eattached_bytes\x18\x02 \x01(\x04R\rattachedBytes\x12\x1d\n" +

@@ -566,6 +566,7 @@ func (m *RunUpload) CloneVT() *RunUpload {
 	r.ActiveUnixMs = m.ActiveUnixMs
 	r.HasRecordChunks = m.HasRecordChunks
 	r.UsesStageTimeout = m.UsesStageTimeout
+	r.PreparedIndex = m.PreparedIndex
 	if rhs := m.Name; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *protocol.RunUploadName
@@ -598,6 +599,7 @@ func (m *Member) CloneVT() *Member {
 		return (*Member)(nil)
 	}
 	r := new(Member)
+	r.UnrecordedIndex = m.UnrecordedIndex
 	if rhs := m.Content; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Object }); ok {
 			r.Content = vtpb.CloneVT()
@@ -1514,6 +1516,9 @@ func (this *RunUpload) EqualVT(that *RunUpload) bool {
 	if this.UsesStageTimeout != that.UsesStageTimeout {
 		return false
 	}
+	if this.PreparedIndex != that.PreparedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1548,6 +1553,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if string(this.UploadId) != string(that.UploadId) {
+		return false
+	}
+	if this.UnrecordedIndex != that.UnrecordedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3219,6 +3227,11 @@ func (m *RunUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreparedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparedIndex))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.UsesStageTimeout {
 		i--
 		if m.UsesStageTimeout {
@@ -3335,6 +3348,11 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnrecordedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedIndex))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.UploadId) > 0 {
 		i -= len(m.UploadId)
@@ -4329,6 +4347,9 @@ func (m *RunUpload) SizeVT() (n int) {
 	if m.UsesStageTimeout {
 		n += 2
 	}
+	if m.PreparedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreparedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4366,6 +4387,9 @@ func (m *Member) SizeVT() (n int) {
 	l = len(m.UploadId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnrecordedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnrecordedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8330,6 +8354,25 @@ func (m *RunUpload) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesStageTimeout = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedIndex", wireType)
+			}
+			m.PreparedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8537,6 +8580,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				m.UploadId = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedIndex", wireType)
+			}
+			m.UnrecordedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
