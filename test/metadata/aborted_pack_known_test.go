@@ -8,18 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
+// The saved file would take more space as 3+2 than the whole pack does as 4+2.
 func TestKnownIssueAbortedFileOfPackWaitsForAStripeOfMachines(t *testing.T) {
-	configure := func(options *simcluster.Options) {
-		options.Settings.ShardCount = 1
-		options.Settings.MinFragmentSize = 4 << 10
-		options.StorageCount = 6
-	}
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
-		f.putPackWithRefusedFile()
+	runSimulation(t, configureStripeOfMachines, func(t *testing.T, f *fixture) {
+		f.putPackWithRefusedFile(packedFileSize / 20)
 		stopped := f.GetNode("storage-6")
 		stopped.PowerOff()
 		time.Sleep(15 * time.Minute)

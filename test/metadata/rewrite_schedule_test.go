@@ -25,7 +25,7 @@ func TestAbortedFileOfPackIsReclaimedDuringRepair(t *testing.T) {
 		f.putFullStripes("old-", 1500)
 		f.GetNode("storage-8").Kill()
 		time.Sleep(20 * time.Second)
-		f.putPackWithRefusedFile()
+		f.putPackWithRefusedFile(packedFileSize)
 		time.Sleep(time.Minute)
 
 		require.Equal(t, 1, f.sumMetric(rewrittenPacksMetric))
@@ -34,6 +34,39 @@ func TestAbortedFileOfPackIsReclaimedDuringRepair(t *testing.T) {
 		require.Positive(t, status.DegradedStripeCount, "the repair has ended too early for this test")
 		f.requireContents()
 	})
+}
+
+// configureStripeOfMachines leaves too few storage machines for a pack's 4+2 once one is down.
+func configureStripeOfMachines(options *simcluster.Options) {
+	options.Settings.ShardCount = 1
+	options.Settings.MinFragmentSize = 4 << 10
+	options.StorageCount = 6
+}
+
+func TestAbortedFileOfPackIsReclaimedWithTooFewMachines(t *testing.T) {
+	for name, test := range map[string]struct {
+		outage         time.Duration
+		expectedCoding string
+	}{"short outage": {time.Minute, "4+2"}, "long outage": {time.Hour, "3+2"}} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, configureStripeOfMachines, func(t *testing.T, f *fixture) {
+				const limit = 15 * time.Minute
+				f.putPackWithRefusedFile(packedFileSize)
+				stopped := f.GetNode("storage-6")
+				stopped.PowerOff()
+				if test.outage < limit {
+					time.Sleep(test.outage)
+					f.startNodes(stopped)
+					time.Sleep(limit - test.outage)
+				} else {
+					time.Sleep(limit)
+				}
+				require.Equal(t, []string{test.expectedCoding}, f.listCodings("saved"))
+				require.Zero(t, f.runClusterCheck().OrphanFragmentCount)
+				f.requireContents()
+			})
+		})
+	}
 }
 
 // Each term is shorter than the interval between two passes.
@@ -58,10 +91,10 @@ func TestPackIsCompactedDespiteRestartsOfItsLeader(t *testing.T) {
 }
 
 // putPackWithRefusedFile commits a pack of two files, of which the first fails its condition.
-func (f *fixture) putPackWithRefusedFile() {
+func (f *fixture) putPackWithRefusedFile(refusedBytes int) {
 	store := f.NewObjectClient("publisher")
 	content := testutil.GenerateBytes(packedFileSize)
-	entries := []objectio.PackEntry{{Key: "refused", Size: len(content)}, {Key: "saved", Size: len(content)}}
+	entries := []objectio.PackEntry{{Key: "refused", Size: refusedBytes}, {Key: "saved", Size: len(content)}}
 	plans, err := store.PlanPacks(f.t.Context(), bucketName, entries)
 	require.NoError(f.t, err)
 	pack, err := objectio.BuildPack(f.t.Context(), plans[0], func(
@@ -69,7 +102,7 @@ func (f *fixture) putPackWithRefusedFile() {
 	) (objectio.Checksum, error) {
 		copy(destination, content)
 		options.IfExists = entry.Key == "refused"
-		return xxh3.Hash128(content).Bytes(), nil
+		return xxh3.Hash128(destination).Bytes(), nil
 	})
 	require.NoError(f.t, err)
 	defer pack.Release()

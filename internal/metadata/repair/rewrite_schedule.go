@@ -76,10 +76,14 @@ func (l *leader) compactAbortedPacks() error {
 			return nil
 		}
 		releaseSlot, err := l.acquireRewriteSlot(l.ctx, l.abortedPackSlots)
-		if err == nil {
-			group.runTask(func() error { return l.compactPack(pack.ID) }, releaseSlot)
+		if err != nil {
+			return err
 		}
-		return err
+		// A narrower coding is permanent, so a short outage must not cause it.
+		readLeaseMs := uint64(l.topology.Load().view.Settings().ReadLease().Milliseconds())
+		mayNarrow := l.machine.GetStats().ShardTimeMs >= pack.FirstDeathMs+readLeaseMs/2
+		group.runTask(func() error { return l.compactPack(pack.ID, mayNarrow) }, releaseSlot)
+		return nil
 	})
 	return cmp.Or(group.waitForError(), err)
 }
@@ -95,7 +99,7 @@ func (l *leader) compactPacks() error {
 		if pack.HasAbortedSpan || !isCompactionDue(pack, l.machine.GetStats().ShardTimeMs, readLease) {
 			return nil
 		}
-		return group.startRewrite(l.ctx, priorityMove, func() error { return l.compactPack(pack.ID) })
+		return group.startRewrite(l.ctx, priorityMove, func() error { return l.compactPack(pack.ID, false) })
 	})
 	if err == nil {
 		l.deadBytes.Store(deadBytes)
@@ -154,6 +158,20 @@ func (l *leader) selectCodings(pack *shard.PackRecord) []coding {
 	return []coding{preferred, getStripeCoding(pack.Stripe)}
 }
 
+// listNarrowerCodings returns the codings with the parity of pack and fewer data fragments, which need fewer machines,
+// in which its live bytes take less space than its stripe. The widest is first.
+func listNarrowerCodings(pack *shard.PackRecord, minParityCount uint32) (codings []coding) {
+	present := getStripeCoding(pack.Stripe)
+	parityCount := max(present.parityCount, minParityCount)
+	liveBytes := int(pack.LiveRanges.Intersect(pack.StoredRanges).CountBytes())
+	for dataCount := present.dataCount - 1; dataCount > 0; dataCount-- {
+		if liveBytes/int(dataCount)*int(dataCount+parityCount) < computeStoredBytes(pack.Stripe) {
+			codings = append(codings, coding{dataCount, parityCount})
+		}
+	}
+	return codings
+}
+
 // findRewritablePack returns nil for a pack that is gone, or whose live spans an adoption has all lost.
 func (l *leader) findRewritablePack(packID protocol.AttemptID) (*shard.PackRecord, error) {
 	pack, err := l.machine.FindPack(l.options.Host.DB(), packID)
@@ -163,13 +181,17 @@ func (l *leader) findRewritablePack(packID protocol.AttemptID) (*shard.PackRecor
 	return pack, nil
 }
 
-// compactPack drops the bytes that are dead now.
-func (l *leader) compactPack(packID protocol.AttemptID) error {
+// compactPack drops the bytes that are dead now. With mayNarrow, it also does if too few machines are up for its coding.
+func (l *leader) compactPack(packID protocol.AttemptID, mayNarrow bool) error {
 	pack, err := l.findRewritablePack(packID)
 	if pack == nil {
 		return err
 	}
-	return l.rewritePack(pack, purposeCompaction, l.selectCodings(pack)...)
+	codings := l.selectCodings(pack)
+	if mayNarrow {
+		codings = append(codings, listNarrowerCodings(pack, l.topology.Load().view.Settings().ParityFragmentCount)...)
+	}
+	return l.rewritePack(pack, purposeCompaction, codings...)
 }
 
 // rewritePack rewrites a pack from its present stripe.
