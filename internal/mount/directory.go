@@ -29,6 +29,8 @@ func (s *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 	directory := s.nodes.getEntry(in.NodeId)
 	if isOuterDirectory(directory) {
 		s.times.addHandle(directory.ID, in.Pid)
+		// The thread's next fstat must reach getTime.
+		s.invalidateAttributes(in.NodeId)
 	}
 	out.Fh = s.directories.addHandle(&directoryHandle{directory: directory, threadID: in.Pid})
 	return fuse.OK
@@ -78,6 +80,9 @@ func (s *fileSystem) readDirectory(in *fuse.ReadIn, add func(fuse.DirEntry, *nam
 		}
 		handle.runEntries, handle.otherEntries = listing.RunEntries, packListing(listing.OtherEntries)
 		handle.isListed = true
+		if isOuterDirectory(directory) {
+			s.times.recordRead(directory.ID, handle.threadID)
+		}
 	}
 	handle.addEntries(int(min(in.Offset, math.MaxInt32)), add)
 	return fuse.OK

@@ -18,8 +18,6 @@ const (
 	// maxUnlistedEntryCount bounds the directories that are confirmed although no program has listed them.
 	maxUnlistedEntryCount   = 1000
 	maxDirectoryRecordCount = 100_000
-	// coarseClockLag bounds how far the times of local files are behind the clock.
-	coarseClockLag = 10 * time.Millisecond
 	// A listing costs listingBaseCost, and 1 for each entry, which may take a lookup.
 	listingBaseCost = 50
 )
@@ -55,12 +53,15 @@ func (b *listingBudget) addCost(rate listingRate, cost int) {
 
 // directoryTimeTable gives times to the directories outside of runs, for which the store has none.
 //
-// Invariant: the time of a record advances only when a listing shows a change of the entries. The budgets decide
-// only how soon a change is found.
+// Invariant: changedAt is not before the end of the listing that first showed the recorded entries. So it covers each
+// change before listedAt. Where that is too old, the time is directoryTimeAge before the present. The budgets and the
+// detection of path walks decide only how often that occurs.
 type directoryTimeTable struct {
 	// list must call recordListing. countKeys is namespace.Namespace.CountKeys.
 	list      func(directory *namespace.Entry) (namespace.Listing, error)
 	countKeys func(directory namespace.Entry, limit int) (int, error)
+	// readClock has the resolution of the times of local files.
+	readClock func() time.Time
 
 	mutex   sync.Mutex
 	records map[namespace.ID]*directoryRecord
@@ -68,8 +69,8 @@ type directoryTimeTable struct {
 }
 
 type directoryRecord struct {
-	changedAt time.Time
-	// fingerprint and entryCount describe the listing that began at listedAt, which is zero before the first.
+	// changedAt, fingerprint and entryCount describe the listing that began at listedAt. All are zero before the first.
+	changedAt   time.Time
 	fingerprint uint64
 	entryCount  int
 	listedAt    time.Time
@@ -83,17 +84,21 @@ type directoryRecord struct {
 	confirmationDeadline time.Time
 }
 
-// isBusy reports whether a GETATTR is probably one of many permission checks. Those neither wait for a confirmation,
-// nor use up the budgets of a later stat.
+// isKnownSince reports whether changedAt covers each change before minTime.
+func (r *directoryRecord) isKnownSince(minTime time.Time) bool {
+	return !r.listedAt.Before(minTime) || !r.changedAt.Before(minTime)
+}
+
+// isBusy reports whether a GETATTR is probably one of many permission checks, which must leave budget for a stat.
 func (r *directoryRecord) isBusy() bool { return time.Since(r.lookedUpAt) < directoryTimeAge }
 
-// directoryVisit lasts while a thread has a handle of the directory. tar fails if the time changes meanwhile,
-// so the thread does not see a change that may precede its open.
+// directoryVisit lasts while a thread has a handle of the directory. tar 1.35 calls fstat, reads the directory, and
+// fails if a later fstat has another time. So from its read on, the thread gets heldTime, until a listing shows a
+// change. That is the only exception to the invariant.
 type directoryVisit struct {
 	handleCount int
-	// isListed is set by the first listing after the open. If that has found a change, heldTime is the earlier time,
-	// until the next change.
-	isListed bool
+	isRead      bool
+	// heldTime is the first time that the thread has got since its latest open, or zero.
 	heldTime time.Time
 }
 
@@ -109,8 +114,7 @@ func (t *directoryTimeTable) findOrAddRecord(id namespace.ID) *directoryRecord {
 	if len(t.records) >= maxDirectoryRecordCount {
 		maps.DeleteFunc(t.records, func(_ namespace.ID, r *directoryRecord) bool { return len(r.visits) == 0 })
 	}
-	// With the present, Snakemake could find its inputs newer than its outputs.
-	t.records[id] = &directoryRecord{changedAt: time.Now().Add(-directoryTimeAge)}
+	t.records[id] = &directoryRecord{}
 	return t.records[id]
 }
 
@@ -124,7 +128,15 @@ func (t *directoryTimeTable) addHandle(id namespace.ID, threadID uint32) {
 	if record.visits[threadID] == nil {
 		record.visits[threadID] = &directoryVisit{}
 	}
-	record.visits[threadID].handleCount++
+	// Each open starts anew, since tar -C has the directory open before its visit.
+	*record.visits[threadID] = directoryVisit{handleCount: record.visits[threadID].handleCount + 1}
+}
+
+// recordRead follows the listing of a handle that threadID has opened.
+func (t *directoryTimeTable) recordRead(id namespace.ID, threadID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.records[id].visits[threadID].isRead = true
 }
 
 func (t *directoryTimeTable) removeHandle(id namespace.ID, threadID uint32) {
@@ -146,15 +158,11 @@ func (t *directoryTimeTable) recordLookup(parentID namespace.ID) {
 func (t *directoryTimeTable) recordListing(id namespace.ID, listing namespace.Listing, startTime time.Time) {
 	// An inode number is a hash of the path and the version.
 	var fingerprint uint64
-	var lastCommitTime time.Time
 	for _, entry := range listing.RunEntries.IterateFrom(0) {
 		fingerprint += entry.ComputeInodeNumber()
 	}
 	for _, entry := range listing.OtherEntries {
 		fingerprint += entry.ComputeInodeNumber()
-		if !isOuterDirectory(&entry) && entry.ModifiedAt.After(lastCommitTime) {
-			lastCommitTime = entry.ModifiedAt
-		}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -162,23 +170,13 @@ func (t *directoryTimeTable) recordListing(id namespace.ID, listing namespace.Li
 	if startTime.Before(record.listedAt) {
 		return
 	}
-	isChanged := fingerprint != record.fingerprint
-	if record.listedAt.IsZero() {
-		firstUseTime := record.changedAt.Add(directoryTimeAge)
-		isChanged = lastCommitTime.After(firstUseTime)
-	}
-	for _, visit := range record.visits {
-		switch {
-		case isChanged && visit.isListed:
-			visit.heldTime = time.Time{}
-		case isChanged:
-			visit.heldTime = record.changedAt
+	if record.listedAt.IsZero() || (fingerprint != record.fingerprint) {
+		record.changedAt = t.readClock()
+		for _, visit := range record.visits {
+			if visit.isRead {
+				visit.heldTime = time.Time{}
+			}
 		}
-		visit.isListed = true
-	}
-	if isChanged {
-		// A target that is built from this listing must not be older.
-		record.changedAt = time.Now().Add(-coarseClockLag)
 	}
 	record.fingerprint, record.listedAt = fingerprint, startTime
 	record.entryCount = listing.RunEntries.CountIndexes() + len(listing.OtherEntries)
@@ -189,22 +187,29 @@ func (t *directoryTimeTable) getTime(directory *namespace.Entry, threadID uint32
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	record, requestTime := t.findOrAddRecord(directory.ID), time.Now()
+	// Later changes need not be covered yet. With the present, Snakemake would find its inputs newer than its outputs.
+	minTime := requestTime.Add(-directoryTimeAge)
 	switch {
 	case record.listedAt.IsZero():
 		// Paths through the directory cause no listing, so a job that names its run sends no further request.
 		time.AfterFunc(pathWalkInterval, func() { t.listAfterStat(directory, record, requestTime) })
-	case requestTime.Sub(record.listedAt) > directoryTimeAge:
+	case !record.isKnownSince(minTime):
 		t.startConfirmation(record, func() { _, _ = t.list(directory) })
 		t.waitForConfirmation(record)
 	}
-	isShared = true
-	for visitorID, visit := range record.visits {
-		if !visit.heldTime.IsZero() && (visitorID == threadID) {
-			return visit.heldTime, false
-		}
-		isShared = isShared && visit.heldTime.IsZero()
+	modifiedAt := minTime
+	if record.isKnownSince(minTime) {
+		modifiedAt = record.changedAt
 	}
-	return record.changedAt, isShared
+	if visit := record.visits[threadID]; visit != nil {
+		if visit.heldTime.IsZero() {
+			visit.heldTime = modifiedAt
+		}
+		if visit.isRead {
+			modifiedAt = visit.heldTime
+		}
+	}
+	return modifiedAt, len(record.visits) == 0
 }
 
 // listAfterStat takes the first listing of a directory, unless the GETATTR at requestTime was part of a path walk.
@@ -239,7 +244,7 @@ func (t *directoryTimeTable) spendBudgets(record *directoryRecord, entryCount in
 	return true
 }
 
-// startConfirmation requires the mutex. After a failure of list, the record keeps its time.
+// startConfirmation requires the mutex. After a failure of list, the record stays unconfirmed.
 func (t *directoryTimeTable) startConfirmation(record *directoryRecord, list func()) {
 	if record.confirmation != nil {
 		return
@@ -248,9 +253,7 @@ func (t *directoryTimeTable) startConfirmation(record *directoryRecord, list fun
 	if !isAllowed {
 		return
 	}
-	if !record.isBusy() {
-		record.confirmationDeadline = time.Now().Add(confirmationTimeout)
-	}
+	record.confirmationDeadline = time.Now().Add(confirmationTimeout)
 	record.confirmation = startCall(func() (struct{}, error) {
 		list()
 		t.mutex.Lock()

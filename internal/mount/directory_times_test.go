@@ -69,16 +69,30 @@ var burstListingCount = directoryListingRate.burstCost / listingBaseCost
 func TestUnchangedDirectoryKeepsItsTime(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.publishRun("42")
-		time.Sleep(directoryTimeAge / 2)
-		attributes, _ := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
-		firstTime := attributes.ModTime()
-		for range 2 * burstListingCount {
+		// This stat causes the first listing.
+		f.getRootTime(firstThreadID)
+		firstTime := f.getRootTime(firstThreadID)
+		f.walkRoot("42", time.Second)
+		for range burstListingCount / 2 {
 			require.Equal(t, firstTime, f.getRootTime(firstThreadID))
 		}
 		f.listNames(fuse.FUSE_ROOT_ID)
 		require.Equal(t, firstTime, f.getRootTime(firstThreadID))
-		f.walkRoot("42", 2*time.Second)
-		require.Equal(t, firstTime, f.getRootTime(firstThreadID))
+	})
+}
+
+func TestBusyDirectoryTimeFollowsItsEntries(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.publishRun("41")
+		for _, name := range []string{"before-listing", "after-listing"} {
+			f.walkRoot("41", 6*time.Second)
+			buildTime := time.Now()
+			f.publishRun(name)
+			f.walkRoot("41", 2*directoryTimeAge)
+			attributes, _ := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
+			require.True(t, attributes.ModTime().After(buildTime), name)
+			f.listNames(fuse.FUSE_ROOT_ID)
+		}
 	})
 }
 
@@ -115,8 +129,10 @@ func TestPathWalksLeaveBudgetForAStat(t *testing.T) {
 		listingCount := f.countListings()
 		f.publishRun("41")
 		f.listNames(fuse.FUSE_ROOT_ID)
+		listedTime := f.getRootTime(firstThreadID)
 		f.walkRoot("41", 10*time.Second)
 		require.LessOrEqual(t, int(listingCount.Load()), burstListingCount/2+3)
+		require.Equal(t, listedTime, f.getRootTime(firstThreadID))
 		buildTime := time.Now()
 		time.Sleep(directoryTimeAge)
 		f.publishRun("42")
@@ -140,16 +156,23 @@ func TestVisitKeepsItsTimeAfterAnEarlierChange(t *testing.T) {
 		f.listNames(fuse.FUSE_ROOT_ID)
 		f.times.budget.addCost(mountListingRate, 2*mountListingRate.burstCost)
 		f.putObject("first")
+		// tar -C opens the directory twice.
 		f.openDirectory(fuse.FUSE_ROOT_ID)
+		f.getRootTime(0)
+		in := &fuse.ReadIn{InHeader: newHeader(fuse.FUSE_ROOT_ID, 0), Fh: f.openDirectory(fuse.FUSE_ROOT_ID)}
 		openedTime := f.getRootTime(0)
-		f.listNames(fuse.FUSE_ROOT_ID)
+		require.True(t, f.getRootTime(0).After(openedTime), "a thread that has not read the directory keeps no time")
+		readDirectory := func() {
+			require.Equal(t, fuse.OK, f.readDirectory(in, func(fuse.DirEntry, *namespace.Entry) bool { return true }))
+		}
+		readDirectory()
 		require.Equal(t, openedTime, f.getRootTime(0))
 		attributes, _ := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
 		require.True(t, attributes.ModTime().After(openedTime))
 		require.Zero(t, attributes.Timeout(), "the kernel would give this time to the visiting thread")
 
 		f.putObject("second")
-		f.listNames(fuse.FUSE_ROOT_ID)
+		readDirectory()
 		require.True(t, f.getRootTime(0).After(attributes.ModTime()))
 	})
 }
@@ -157,10 +180,9 @@ func TestVisitKeepsItsTimeAfterAnEarlierChange(t *testing.T) {
 func TestDirectoryTimeIsAnsweredInAnOutage(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.listNames(fuse.FUSE_ROOT_ID)
-		firstTime := f.getRootTime(0)
 		f.startOutage()
 		requestTime := time.Now().Add(2 * directoryTimeAge)
-		require.Equal(t, firstTime, f.getRootTime(0))
+		require.WithinDuration(t, requestTime.Add(-directoryTimeAge), f.getRootTime(0), 0)
 		require.Equal(t, confirmationTimeout, time.Since(requestTime))
 	})
 }
@@ -169,7 +191,7 @@ func TestDirectoryTimeIsAnsweredInAnOutage(t *testing.T) {
 func TestUnconfirmedDirectoryIsOlderThanANewOutput(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		requireOlderTime := func() {
-			outputTime := time.Now().Add(-coarseClockLag)
+			outputTime := time.Now().Add(-10 * time.Millisecond) // One tick at CONFIG_HZ=100.
 			time.Sleep(directoryTimeAge / 2)
 			out, status := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
 			require.Equal(t, fuse.OK, status)

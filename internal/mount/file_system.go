@@ -55,7 +55,8 @@ func newFileSystem(names *namespace.Namespace, logger *slog.Logger) *fileSystem 
 		deferrals: newDeferralTable(),
 	}
 	s.times = &directoryTimeTable{
-		list: s.listDirectory, countKeys: names.CountKeys, records: map[namespace.ID]*directoryRecord{},
+		list: s.listDirectory, countKeys: names.CountKeys, readClock: readCoarseClock,
+		records: map[namespace.ID]*directoryRecord{},
 	}
 	return s
 }
@@ -119,8 +120,12 @@ func (s *fileSystem) setEntry(out *fuse.EntryOut, entry *namespace.Entry, timeou
 	out.NodeId = s.nodes.addLookup(entry)
 	out.Attr = s.convertAttributes(entry)
 	out.SetEntryTimeout(timeout)
-	// Only GetAttr has the time of an outer directory.
-	if !isOuterDirectory(entry) && !s.deferrals.hasLookups(out.NodeId) {
+	switch {
+	case isOuterDirectory(entry):
+		// Only GetAttr has its time, but a concurrent stat can read this one from the kernel's inode.
+		modifiedAt := time.Now().Add(-directoryTimeAge)
+		out.SetTimes(&modifiedAt, &modifiedAt, nil)
+	case !s.deferrals.hasLookups(out.NodeId):
 		out.SetAttrTimeout(permanentTimeout)
 	}
 }

@@ -39,7 +39,7 @@ func runInCluster(t *testing.T, test func(f *fixture)) {
 		names, err := namespace.New(t.Context(), objects, testBucket, "")
 		require.NoError(t, err)
 		f.fileSystem = newFileSystem(names, objects.GetLogger())
-		f.invalidateAttributes = func(uint64) {}
+		f.invalidateAttributes, f.times.readClock = func(uint64) {}, time.Now
 		test(f)
 	})
 }

@@ -79,15 +79,14 @@ func TestKnownIssueThreadsOfAnotherPIDNamespaceWaitInTurn(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBusyDirectoryGetsItsNewTimeLate(t *testing.T) {
+func TestKnownIssueUnchangedDirectoryGetsANewTime(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
-		f.publishRun("41")
-		f.listNames(fuse.FUSE_ROOT_ID)
-		f.walkRoot("41", 6*time.Second)
-		buildTime := time.Now()
 		f.publishRun("42")
-		f.walkRoot("41", 3*directoryTimeAge)
+		f.listNames(fuse.FUSE_ROOT_ID)
+		buildTime := time.Now()
+		f.walkRoot("42", 6*time.Second)
 		attributes, _ := f.sendGetAttr(fuse.FUSE_ROOT_ID, firstThreadID)
-		testutil.RequireKnownIssue(t, attributes.ModTime().Before(buildTime), "the directory's time hides a new run")
+		isChanged := attributes.ModTime().After(buildTime)
+		testutil.RequireKnownIssue(t, isChanged, "the directory is newer than a target that was built from it")
 	})
 }

@@ -9,3 +9,5 @@ A reviewer, a model, suspected it, and a FUSE file system in a test showed it. `
 **Cost.** One `fstatfs` for each file. On such a file system also an open, a link and an unlink, between which a killed process leaves an empty `.cpstore-get-*` file.
 
 **Test.** `TestWriteFileOnFileSystemWithoutLinks` failed without the fix.
+
+A reviewer, a model, has read the fix, and found no defect.

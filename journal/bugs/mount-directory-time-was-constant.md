@@ -17,4 +17,4 @@ Only a directory that a program has opened is confirmed, and only until a confir
 
 **Tests.** `TestDirectoryTimeFollowsItsEntries`, `TestDirectoryTimeIsAnsweredInAnOutage`.
 
-**Review.** A reviewer, a model, has read this, and [moved the present back by 0.1 s](mount-review-of-times-and-costs.md). find, du, rsync, git, `os.walk`, and tar 1.34 and 1.35 work. make could remake an included makefile without end, so the present time [was later removed](mount-unchanged-directory-got-new-time.md).
+**Review.** A reviewer, a model, has read this, and [moved the present back by 0.1 s](mount-review-of-times-and-costs.md). find, du, rsync, git, `os.walk`, and tar 1.34 and 1.35 work. make could remake an included makefile without end, which is [now rarer](mount-unchanged-directory-got-new-time.md).

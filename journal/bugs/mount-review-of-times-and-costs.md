@@ -11,6 +11,6 @@ A reviewer, a model, found the first and the last bug. A tester, also a model, r
 
 **Cost.** A program that skips a large directory and returns to it gets a slower read-ahead until it has caught up. A reader that jumps beyond all fetched files still wastes up to 16 for each one.
 
-A `stat` over 0.1 s after the output's last write still found an unconfirmed directory newer, until [a later fix](mount-unchanged-directory-got-new-time.md).
+A `stat` over 0.1 s after the output's last write still finds an unconfirmed directory newer. A [later fix](mount-unchanged-directory-got-new-time.md) confirms more directories.
 
 A second reviewer (a model) has read the fix, and found no defect.

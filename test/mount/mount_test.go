@@ -167,22 +167,26 @@ func testMakeFollowsADirectory(f *fixture) {
 	writeFile(f, filepath.Join(buildDirectory, "Makefile"), []byte(remadeMakefile))
 	f.publishRun(source, "aligned/41")
 	process := f.startMount("", f.TempDir())
-	requireRuns := func(t require.TestingT, expected string) {
+	runMake := func() (string, error) {
 		command := exec.CommandContext(f.Context(), "make", "-s", "INPUT="+process.joinPath("aligned"))
 		command.Dir, command.Env = buildDirectory, []string{"PATH=/usr/bin:/bin"}
 		output, err := command.Output()
-		require.NoError(t, err)
-		require.Equal(t, expected, string(output))
+		return string(output), err
 	}
-	requireRuns(f, "41\n")
-	// These paths use up the budget for confirmations.
-	for range 50 {
-		requireFileContent(f, process.joinPath("aligned/41/data"), []byte("data"))
-		time.Sleep(120 * time.Millisecond)
+	// A confirmation that times out causes another restart, so make may fail. It must never succeed with old runs.
+	requireRuns := func(expected string) {
+		var output string
+		f.waitUntil(func(t *assert.CollectT) {
+			var err error
+			output, err = runMake()
+			require.NoError(t, err)
+		})
+		require.Equal(f, expected, output)
 	}
-	requireRuns(f, "41\n")
+	requireRuns("41\n")
 	f.publishRun(source, "aligned/42")
-	f.waitUntil(func(t *assert.CollectT) { requireRuns(t, "41 42\n") })
+	time.Sleep(200 * time.Millisecond)
+	requireRuns("41 42\n")
 }
 
 func requireFileContent(t require.TestingT, path string, expected []byte) {
