@@ -41,10 +41,12 @@ func (r Recovery) ConvertRunHistory(operations []RunOperation) (converted []RunO
 		case (operation.Result == Committed) || (operation.Result == Unknown):
 			operation.Result = Unknown
 		}
-		if (operation.Call < r.EndClock) && ((operation.Return > r.CopyClock) || r.MayLose(operation.Operation)) {
-			// A publish may restore a lost file of a manifest that the recovery has only hidden so far.
+		if r.MayLose(operation.Operation) {
 			operation.Version = 0
 		}
+		// A publish may restore a lost file of a manifest that the recovery has only hidden so far.
+		operation.mayLackRestoredFile = (operation.Result == Incomplete) &&
+			(operation.Call >= r.LossClock) && (operation.Call < r.EndClock)
 		converted = append(converted, operation)
 		if (operation.Kind == Publish) && r.MayLose(operation.Operation) {
 			// A surviving shard may have shown the manifest before the recovery renamed it for a lost file.

@@ -90,6 +90,20 @@ func TestRecoveryLosesOnlyRunsAfterTheCopy(t *testing.T) {
 				newPublish("a", Committed, 21, 24), found,
 			},
 		},
+		"absent manifest returns": {
+			Runs,
+			operations{
+				lost, newDownload(Found, "a", 7, 21), newDownload(Absent, Unpublished, 0, 23),
+				newPublish("a", Committed, 21, 24), found,
+			},
+		},
+		"file is missing after the check": {
+			Runs,
+			operations{
+				lost, newDownload(Found, "a", 7, 21), incomplete, newPublish("a", Committed, 29, 34),
+				newDownload(Found, "a", 7, 35),
+			},
+		},
 		"lost removal":           {"", operations{copied, newRemoval(testPrefix, Committed, 11, 12), found}},
 		"copied publish is lost": {Runs, operations{copied, absent}},
 		"later publish is lost":  {Runs, operations{lost, newPublish("a", Committed, 21, 22), absent}},

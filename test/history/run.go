@@ -35,6 +35,8 @@ type RunOperation struct {
 	States []string `json:"states,omitempty"`
 	// StoredContents is set if the reply shows a stored file, which must come from one of these directories.
 	StoredContents []string `json:"stored_contents,omitempty"`
+	// mayLackRestoredFile exempts an Incomplete read during a recovery from checkManifestVersions.
+	mayLackRestoredFile bool
 }
 
 // Run is the history of one prefix, which was empty at first.
@@ -105,7 +107,7 @@ func (r Run) checkManifestVersions() *Violation {
 		for _, operation := range r.Operations {
 			isBetween := (firstReturn < operation.Call) && (operation.Return < lastCalls[version])
 			isUnpublished := slices.Equal(operation.States, []string{Unpublished})
-			if isBetween && isUnpublished {
+			if isBetween && isUnpublished && !operation.mayLackRestoredFile {
 				return NewViolation(Runs, "%s (call %d) had the result %s while version %d of the manifest was current",
 					operation.Kind, operation.Call, operation.Result, version)
 			}
