@@ -165,15 +165,10 @@ func (d *deployment) raiseObjectLayout(releasedExecutable string) {
 	d.runSuccessfully("settings", "--object-layout", "2")
 	require.NotContains(d.t, d.run("status").Stdout, "--object-layout 2")
 	require.Zero(d.t, d.runWithExecutable(releasedExecutable, "settings", "--scrub-rate", "1MiB").ExitCode)
-	// A command takes its first map from any metadata server, which may not have the change yet.
-	d.waitUntil(func(t *assert.CollectT) {
-		d.runSuccessfully("put", sourcePath, bucketName+"/encrypted")
-		assert.NotZero(t, d.runWithExecutable(releasedExecutable, "get", bucketName+"/encrypted", "-").ExitCode)
-	})
-	d.waitUntil(func(t *assert.CollectT) {
-		output := d.runWithExecutable(releasedExecutable, "put", sourcePath, bucketName+"/released")
-		assert.Contains(t, output.Stderr, "the stripe is not encrypted")
-	})
+	d.runSuccessfully("put", sourcePath, bucketName+"/encrypted")
+	require.NotZero(d.t, d.runWithExecutable(releasedExecutable, "get", bucketName+"/encrypted", "-").ExitCode)
+	plaintextPut := d.runWithExecutable(releasedExecutable, "put", sourcePath, bucketName+"/released")
+	require.Contains(d.t, plaintextPut.Stderr, "the stripe is not encrypted")
 
 	requireContent := func(executable, key string) {
 		require.Zero(d.t, d.runWithExecutable(executable, "get", bucketName+"/"+key, outputPath).ExitCode, key)
