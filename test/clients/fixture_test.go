@@ -117,12 +117,22 @@ func (f *fixture) newTool(prefix ...string) tool { return tool{f, prefix} }
 // crtRaceMessage is the AWS CLI's error if its CRT client ends a transfer before s3transfer has recorded the request.
 const crtRaceMessage = "'NoneType' object has no attribute 'result'"
 
-// execute repeats a command that has failed in that race, which no server can cause or prevent.
+// hasOnlyCRTRaceErrors reports whether stderr has crtRaceMessage, and no transfer that has failed without it.
+func hasOnlyCRTRaceErrors(stderr string) bool {
+	for line := range strings.Lines(stderr) {
+		if strings.Contains(line, " failed: ") && !strings.Contains(line, crtRaceMessage) {
+			return false
+		}
+	}
+	return strings.Contains(stderr, crtRaceMessage)
+}
+
+// execute repeats a command that has failed only in that race, which no server can cause or prevent.
 func (t tool) execute(arguments []string) (output testcluster.Output) {
 	const maxTryCount = 5
 	for range maxTryCount {
 		output = t.executeOnce(arguments)
-		if !strings.Contains(output.Stderr, crtRaceMessage) {
+		if !hasOnlyCRTRaceErrors(output.Stderr) {
 			break
 		}
 	}
