@@ -194,6 +194,29 @@ func TestBadInputIsRefused(t *testing.T) {
 	})
 }
 
+// The metadata servers still reach the witnesses, so lookups succeed although the client lacks most storage servers.
+func TestClientThatReachesFewStorageServersWritesAndReadsNothing(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		data := testutil.GenerateBytes(stripeSize + smallSize)
+		f.putData("before", data)
+		for _, node := range f.listStorageNodes()[:6] {
+			f.Network.Partition([]string{"client"}, []string{node.Config.Name})
+		}
+		_, err := f.store.Put(f.ctx, bucket, "after", newStream(data[:smallSize]), client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		f.requireAbsent("after")
+		reader, err := f.store.Get(f.ctx, bucket, "before", client.GetOptions{})
+		if err == nil {
+			defer reader.Close()
+			_, err = io.Copy(io.Discard, reader)
+		}
+		require.ErrorIs(t, err, client.ErrUnreadable)
+
+		f.Network.Heal()
+		f.requireContent("before", data)
+	})
+}
+
 func TestObjectsSurviveTheLossOfMServers(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		data := testutil.GenerateBytes(stripeSize + smallSize)

@@ -95,6 +95,18 @@ func runShortSimulation(t *testing.T, seed uint64) {
 	synctest.Test(t, func(t *testing.T) { runSimulation(t, seed) })
 }
 
+// With -short, no other simulation has the default timers. This one takes about 15 minutes under the race detector.
+func TestSimulationWithDefaultTimers(t *testing.T) {
+	if !testing.Short() {
+		t.Skip("TestSimulatedCluster includes it")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		options := newOptions(t, *firstSeed)
+		options.Duration = *faultDuration
+		simulateFaults(t, options, 0)
+	})
+}
+
 func TestTieredCluster(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) { runSimulation(t, findTieredSeed(0)) })

@@ -38,6 +38,8 @@ type Options struct {
 
 	// shape, if set, replaces the topology of Seed.
 	shape *topology
+	// checkHealedCluster, if set, is a further final check. It runs before the objects are deleted.
+	checkHealedCluster func(*nemesis)
 }
 
 // LocalOptions describes a run on real processes. Their data and logs are kept in Directory.
@@ -116,7 +118,7 @@ func runWithFaults(
 	}
 	n.workload.Stop()
 	if !skipsFinalChecks {
-		n.finishRun()
+		n.finishRun(options)
 	}
 	if options.auditsReads() {
 		n.checkReadAudit()
@@ -181,7 +183,7 @@ func (n *nemesis) startWorkload(ctx context.Context, options Options) (err error
 }
 
 // finishRun makes the final checks. The workload must be stopped.
-func (n *nemesis) finishRun() {
+func (n *nemesis) finishRun(options Options) {
 	waitForOrphans := n.watchOrphans()
 	n.superviseServers()
 	n.waitUntil(history.Progress, recoveryTimeout, n.prober.deleteKeys)
@@ -195,6 +197,9 @@ func (n *nemesis) finishRun() {
 		}
 		return err
 	})
+	if options.checkHealedCluster != nil {
+		options.checkHealedCluster(n)
+	}
 	n.workload.RetireObjects()
 	n.waitForEmptyDisks()
 	waitForOrphans()
