@@ -69,7 +69,8 @@ func TestTraceNamesSilentStorageServer(t *testing.T) {
 }
 
 func TestTraceNamesDelayedLeaderOfInlineObject(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	// A tunnel would end the delay.
+	runInConfiguredCluster(t, simcluster.RefuseTunnels, func(t *testing.T, f *fixture) {
 		trace := f.enableTracing()
 		data := []byte("inline")
 		f.putData("key", data)
@@ -90,7 +91,8 @@ func TestTraceNamesDelayedLeaderOfInlineObject(t *testing.T) {
 }
 
 func TestSlowRequestLogIgnoresSlowSource(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	// Through a tunnel, the blocked lookup would succeed.
+	runInConfiguredCluster(t, simcluster.RefuseTunnels, func(t *testing.T, f *fixture) {
 		var output bytes.Buffer
 		f.store = f.newClient("client", client.WithLogger(slog.New(slog.NewTextHandler(&output, nil))))
 		source := newInterruptedStream(make([]byte, smallSize), 1, func() { time.Sleep(3 * time.Second) })

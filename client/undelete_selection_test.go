@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -163,7 +164,8 @@ func (f *fixture) requireRollback(lostKey string, method protocol.Method) {
 }
 
 func TestUndeletePrefixContinuesAfterManifestExpires(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	// Through a tunnel, the paused lookup would be repeated before the manifest expires.
+	runInConfiguredCluster(t, simcluster.RefuseTunnels, func(t *testing.T, f *fixture) {
 		const retention = 10 * time.Second
 		f.setRetention(retention)
 		f.publishAndDelete("all/1", newRunFiles("reads", "1"))

@@ -48,5 +48,4 @@ The last two rows show only that a failover has not become slower.
 
 - A watcher that sends nothing else notices a silent leader after 15 s, since it sends no pings.
 - A group with one replica has no forwarder.
-- Seven tests that arrange a race or an outage by delaying one link failed, since the request went around the fault. Others would have passed without their race.
-  So a simulated cluster forwards only with `AllowsTunnels`, which the fault harness and the access tests set.
+- A tunnel bypasses a test's fault on one link. Simulated clusters forward as real ones do, and [the tests](loosened-tests.md) that need such a fault use `simcluster.RefuseTunnels`.

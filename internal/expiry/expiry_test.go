@@ -34,9 +34,15 @@ type fixture struct {
 }
 
 func runWithBucket(t *testing.T, options client.BucketOptions, test func(*fixture)) {
+	runInConfiguredCluster(t, nil, options, test)
+}
+
+func runInConfiguredCluster(
+	t *testing.T, configure func(*simcluster.Options), options client.BucketOptions, test func(*fixture),
+) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := simcluster.Start(t, nil)
+		cluster := simcluster.Start(t, configure)
 		f := &fixture{T: t, cluster: cluster, store: cluster.NewClient("user")}
 		require.NoError(t, f.store.CreateBucket(t.Context(), bucket, options))
 		test(f)

@@ -23,6 +23,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/expiry"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
@@ -51,7 +52,9 @@ func TestRunsSurviveRacingCommands(t *testing.T) {
 	}
 	for seed := *raceFirstSeed; seed < *raceFirstSeed+raceSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runWithBucket(t, client.BucketOptions{Retention: raceAge}, func(f *fixture) {
+			options := client.BucketOptions{Retention: raceAge}
+			// Through a tunnel, a paused command would continue.
+			runInConfiguredCluster(t, simcluster.RefuseTunnels, options, func(f *fixture) {
 				random := simnet.NewRandom(seed)
 				var confirmationCount, lateCount int
 				defer func() { hasFailed.CompareAndSwap(false, f.Failed()) }()

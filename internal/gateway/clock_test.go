@@ -16,7 +16,8 @@ import (
 
 // The gateway restarts while it cannot reach the control leader, so nothing confirms its clock.
 func TestOldPresignedPutNeedsNoControlGroup(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
+	// Through a tunnel, the gateway would reach the control leader.
+	runWithOptions(t, "http", simcluster.RefuseTunnels, func(f *fixture) {
 		view, err := f.cluster.NewRouter("operator").Refresh(f.Context())
 		require.NoError(f, err)
 		getKeyLeader := func(key string) *simcluster.Node {

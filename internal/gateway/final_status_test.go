@@ -13,11 +13,13 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // After a retry of a copy has returned a 4xx status, the first try must not commit.
 func TestPromiseRefusedCopyRetryFencesFirstTry(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
+	// Through a tunnel, the first try would commit before the retry.
+	runWithOptions(t, "http", simcluster.RefuseTunnels, func(f *fixture) {
 		destinationKey := "copy"
 		for f.getLeader(destinationKey) == f.getLeader("source") {
 			destinationKey += "a"
@@ -98,7 +100,8 @@ func TestRefusalAbortsWriteID(t *testing.T) {
 }
 
 func TestRefusedCompletionRetryFencesFirstTry(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
+	// Through a tunnel, the first try would commit before the retry.
+	runWithOptions(t, "http", simcluster.RefuseTunnels, func(f *fixture) {
 		part := []byte("part")
 		upload := f.stageUpload("/runs/key", [][]byte{part})
 		// The first try lists the parts after 1 s, and its commit arrives after 2 s to 3 s.

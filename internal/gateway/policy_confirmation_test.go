@@ -11,10 +11,12 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 func TestVersioningIsReportedOnlyOnceEveryShardAppliesIt(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
+	// Through a tunnel, the gateway would reach every shard.
+	runWithOptions(t, "http", simcluster.RefuseTunnels, func(f *fixture) {
 		time.Sleep(10 * time.Second)
 		controlLeader := f.cluster.GetLeader(protocol.ControlGroupID)
 		var keys []string

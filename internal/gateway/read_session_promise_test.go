@@ -13,6 +13,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -114,7 +115,8 @@ func TestPromiseReadSessionSurvivesEarlierPartition(t *testing.T) {
 
 // A HEAD that its client has abandoned and repeated must not reopen the key during the download.
 func TestPromiseAbandonedHeadReopensNoSession(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
+	// Through a tunnel, the first HEAD would be answered before its client abandons it.
+	runWithOptions(t, "http", simcluster.RefuseTunnels, func(f *fixture) {
 		f = f.withUserAgent(awsCopyAgent)
 		openedContent := f.overwriteKey()
 		f.withUserAgent("other").send("HEAD /runs/key", nil).requireOK()

@@ -38,19 +38,26 @@ type site struct {
 	wrapConnection func(net.Conn) net.Conn
 }
 
-func startSite(t *testing.T) *site {
+func startSite(t *testing.T, configure func(*simcluster.Options)) *site {
 	cluster := simcluster.Start(t, func(options *simcluster.Options) {
 		options.Settings.ShardCount = 3
 		options.GatewayCount = 1
+		configure(options)
 	})
 	return &site{Cluster: cluster, Client: cluster.NewClient("user"), t: t}
 }
 
 // runWithSites gives only the source a bucket.
 func runWithSites(t *testing.T, test func(t *testing.T, source, target *site)) {
+	runWithConfiguredSites(t, func(*simcluster.Options) {}, test)
+}
+
+func runWithConfiguredSites(
+	t *testing.T, configure func(*simcluster.Options), test func(t *testing.T, source, target *site),
+) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		source, target := startSite(t), startSite(t)
+		source, target := startSite(t, configure), startSite(t, configure)
 		require.NoError(t, source.CreateBucket(t.Context(), bucket, client.BucketOptions{}))
 		test(t, source, target)
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/mirror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 func readLagMetric(t *testing.T, m *mirror.Mirror) float64 {
@@ -43,7 +44,8 @@ func TestLagIsUnknownUntilAllKeysAreCompared(t *testing.T) {
 
 // The follower's queue fills with later commits, before a slow server has reported the earliest one.
 func TestLagCoversCommitThatIsNotRead(t *testing.T) {
-	runWithSites(t, func(t *testing.T, source, target *site) {
+	// A tunnel would bypass the delay of the earliest commit's server.
+	runWithConfiguredSites(t, simcluster.RefuseTunnels, func(t *testing.T, source, target *site) {
 		p := newPause()
 		target.beforeWrite = func(string) { p.wait() }
 		m, closeAll := newMirror("mirror", source, target, mirror.Options{BytesPerSecond: 1000})

@@ -49,7 +49,6 @@ func runWithAndWithoutTLS(t *testing.T, test func(*fixture)) {
 					options.StorageCount = 6
 					options.GatewayCount = 1
 					options.TLS = isTLS
-					options.AllowsTunnels = true
 					options.ConfigureServer = func(server *config.Server) { server.HTTPAddress = server.Name + ":7401" }
 				})
 				f := &fixture{T: t, cluster: cluster, clientConfig: cluster.NewClientConfig("user")}

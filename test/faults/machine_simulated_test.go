@@ -54,7 +54,6 @@ func startSimulatedCluster(t *testing.T, shape topology, lease time.Duration) cl
 		options.StorageCount = shape.storageCount
 		options.GatewayCount = gatewayCount
 		options.TLS = shape.isTLS
-		options.AllowsTunnels = true
 		shape.applyTo(&options.Settings)
 		if lease > 0 {
 			shortenTimers(&options.Settings, lease, true)

@@ -14,7 +14,6 @@ import (
 )
 
 func configureOneShardWithTunnels(options *simcluster.Options) {
-	options.AllowsTunnels = true
 	options.Settings.ShardCount = 1
 }
 

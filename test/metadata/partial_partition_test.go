@@ -135,7 +135,8 @@ func TestServerWhoseNameDoesNotExistIsDown(t *testing.T) {
 }
 
 func TestServerWithoutGenerationLeaseLeadsNoShard(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+	// Through a tunnel, the server would renew its lease.
+	runSimulation(t, simcluster.RefuseTunnels, func(t *testing.T, f *fixture) {
 		f.putObjects()
 		f.getStableControlLeader()
 		const metricName = "cpstore_raft_led_groups"
@@ -158,8 +159,7 @@ func TestServerWithoutGenerationLeaseLeadsNoShard(t *testing.T) {
 }
 
 func TestHeartbeatsReachControlLeaderThroughReplica(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.AllowsTunnels = true }
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		leaderName := f.getStableControlLeader()
 		f.Network.Partition([]string{leaderName}, []string{"storage-1", "storage-2"})
 		f.requireStorageServersUp()

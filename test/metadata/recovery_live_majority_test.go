@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // Two metadata servers reach neither the third nor the operator, but the witnesses and the client.
@@ -61,7 +62,12 @@ func TestRecoveryKeepsWritesOfAMajorityThatRegainsTheWitnesses(t *testing.T) {
 
 // With all voters, a group decides without the witnesses, so only its leader needs them.
 func TestRecoveryRefusesWhileOneOfAllSilentVotersHasTheLease(t *testing.T) {
-	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
+	// Through tunnels, every voter would renew its lease.
+	configure := func(options *simcluster.Options) {
+		simcluster.RefuseTunnels(options)
+		configureOneShard(options)
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		options := f.newRecoveryOptions(f.copyMetadata())
 		nodes := f.listMetadataNodes()
 		replacement := f.AddStoppedNode(config.RoleMetadata)

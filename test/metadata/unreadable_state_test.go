@@ -57,7 +57,8 @@ func TestUnreadableCachedMapIsReplacedOnlyByConfirmedMap(t *testing.T) {
 
 // The replaced majority still has a control leader, whose map lacks the recovery that the node has saved.
 func TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+	// Through a tunnel, the follower would renew its lease.
+	runSimulation(t, simcluster.RefuseTunnels, func(t *testing.T, f *fixture) {
 		time.Sleep(5 * time.Second)
 		leader := f.GetLeader(protocol.ControlGroupID)
 		metadataNames := append(listHostNames(leader), listHostNames(f.listOtherMetadataNodes(leader)...)...)

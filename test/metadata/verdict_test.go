@@ -72,7 +72,11 @@ func TestVerdictIsOutageWhileMostMetadataDisksHang(t *testing.T) {
 }
 
 func TestVerdictIsOutageWhileASoleVoterLacksItsLease(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.Settings.ReplicaCount = 1 }
+	// Through a tunnel, the server would renew its lease.
+	configure := func(options *simcluster.Options) {
+		simcluster.RefuseTunnels(options)
+		options.Settings.ReplicaCount = 1
+	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		f.waitForHealthyStatus()
 		f.blockLinksToStorageServers(f.findControlFollower())
@@ -84,7 +88,8 @@ func TestVerdictIsOutageWhileASoleVoterLacksItsLease(t *testing.T) {
 }
 
 func TestServerWithoutWitnessesCountsTowardNoMajority(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+	// Through a tunnel, the server would renew its lease.
+	runSimulation(t, simcluster.RefuseTunnels, func(t *testing.T, f *fixture) {
 		f.waitForHealthyStatus()
 		followers := f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))
 		f.blockLinksToStorageServers(followers[0])
@@ -127,8 +132,7 @@ func TestUnwritableWitnessesCountTowardNoQuorum(t *testing.T) {
 }
 
 func TestFailedLinkOfTheControlLeaderIsNoOutage(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.AllowsTunnels = true }
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.waitForPreferredLeaders()
 		leader := f.GetLeader(protocol.ControlGroupID)
 		f.Network.Partition([]string{leader.Config.Name}, []string{f.findControlFollower().Config.Name})

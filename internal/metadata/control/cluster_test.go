@@ -135,13 +135,13 @@ func TestFailoverMarksOnlyTheOldLeaderDown(t *testing.T) {
 
 func TestWritesContinueWhileTheLeaderReceivesNoStorageHeartbeats(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		c.Network.Partition(
-			[]string{c.GetLeader(protocol.ControlGroupID).Config.Name},
-			[]string{"storage-1", "storage-2", "storage-3", "storage-4"},
-		)
+		leaderName := c.GetLeader(protocol.ControlGroupID).Config.Name
+		c.Network.Partition([]string{leaderName}, []string{"storage-1", "storage-2", "storage-3", "storage-4"})
 		time.Sleep(time.Minute)
+		require.NotEqual(t, leaderName, c.GetLeader(protocol.ControlGroupID).Config.Name,
+			"a leader without the witnesses hands the group over")
 		status := c.getStatus()
-		require.Zero(t, status.DownNodeCount, "a leader without the witnesses hands the group over")
+		require.Zero(t, status.DownNodeCount)
 		require.Zero(t, status.Repair.LostDiskCount)
 		require.NoError(t, c.put(c.client, "runs", "object-0"))
 	})

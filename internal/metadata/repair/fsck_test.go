@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // verifyWithSlowDisks checks the data while each storage server serves one read of a segment at a time, after delay.
@@ -47,7 +48,8 @@ func TestCheckOfSlowDisksVerifiesEveryStripe(t *testing.T) {
 
 // The servers still send heartbeats to the control leader, and clients can read from them.
 func TestCheckReportsUnansweredFragmentsAsUnchecked(t *testing.T) {
-	runWithCluster(t, nil, func(t *testing.T, f *fixture) {
+	// Through a tunnel, the storage servers would answer.
+	runWithCluster(t, simcluster.RefuseTunnels, func(t *testing.T, f *fixture) {
 		controlLeader := f.GetLeader(protocol.ControlGroupID)
 		for _, server := range f.ListNodes(config.RoleMetadata) {
 			if server != controlLeader {

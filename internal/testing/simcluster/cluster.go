@@ -41,9 +41,8 @@ type Options struct {
 	MetadataCount, StorageCount, GatewayCount int
 	Settings                                  config.Settings
 	TLS                                       bool
-	// AllowsTunnels lets metadata servers forward, as real ones do. It is off so that a fault on the link between a
-	// client and a leader holds that client's requests back, which is how tests arrange a race.
-	AllowsTunnels bool
+	// RefusesTunnels keeps metadata servers from forwarding, unlike real ones.
+	RefusesTunnels bool
 	// ConfigureServer, if set, may change each server, for example its rack or its disks.
 	ConfigureServer func(*config.Server)
 	// ConfigureSecrets, if set, may change the cluster's identity.
@@ -53,6 +52,9 @@ type Options struct {
 	// ConfigureEnvironment, if set, may wrap a node's network, file system and clock at each start.
 	ConfigureEnvironment func(name string, environment *node.Environment)
 }
+
+// RefuseTunnels is for a test whose race or outage needs a fault on one link, which a tunnel would bypass.
+func RefuseTunnels(options *Options) { options.RefusesTunnels = true }
 
 // Cluster is a simulated cluster. Its methods are safe for concurrent use.
 type Cluster struct {

@@ -42,7 +42,7 @@ func (n *Node) startProcess() error {
 		Network:        n.cluster.Network.Host(n.Config.Name),
 		WallClock:      func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
 		Logger:         n.cluster.newLogger(),
-		RefusesTunnels: !n.cluster.options.AllowsTunnels,
+		RefusesTunnels: n.cluster.options.RefusesTunnels,
 	}
 	configure := n.cluster.options.ConfigureEnvironment
 	if configure != nil {
