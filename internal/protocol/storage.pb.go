@@ -38,7 +38,7 @@ type WriteFragmentRequest struct {
 	LimitsHideableDisks bool `protobuf:"varint,71,opt,name=limits_hideable_disks,json=limitsHideableDisks,proto3" json:"limits_hideable_disks,omitempty"`
 	// The fragment belongs to an unencrypted stripe, which a server refuses in object layout 2.
 	IsPlaintext bool `protobuf:"varint,72,opt,name=is_plaintext,json=isPlaintext,proto3" json:"is_plaintext,omitempty"`
-	// The disk answers DISK_FULL if less than this ratio of its capacity would stay free. Only for a background write.
+	// The disk answers DISK_FULL if less than this ratio of its usable space would stay free, for a background write.
 	ReservedRatio float32 `protobuf:"fixed32,80,opt,name=reserved_ratio,json=reservedRatio,proto3" json:"reserved_ratio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

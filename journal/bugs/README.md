@@ -371,6 +371,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Health, maintenance and repair
 
+- [An accepted drain or re-coding never ended on disks with other files](reserve-counts-foreign-files.md)
 - [The status page omitted lines of `status`, and cut long names](status-page-omits-lines.md)
 - [A re-coding or the rebuild of a zone filled the disks](background-work-fills-cluster.md)
 - [One failed link kept aborted space, and stopped repairs](failed-link-keeps-aborted-space.md)

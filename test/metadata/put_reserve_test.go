@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -26,6 +27,14 @@ func (f *fixture) fillStorageDisks(usedRatio float64) {
 	for _, node := range f.ListNodes(config.RoleStorage) {
 		usedBytes := float64(node.GetFileSystem().GetAllocatedBytes("/"))
 		node.GetFileSystem().SetCapacity(int64(usedBytes/usedRatio) + diskReserveBytes)
+	}
+	time.Sleep(2 * time.Minute)
+}
+
+// addForeignFiles makes each file system much larger than the space that the cluster can use.
+func (f *fixture) addForeignFiles() {
+	for _, node := range f.ListNodes(config.RoleStorage) {
+		node.GetFileSystem().SetForeignBytes(1 << 30)
 	}
 	time.Sleep(2 * time.Minute)
 }
@@ -83,6 +92,37 @@ func TestSmallRepairEndsOnNearlyFullCluster(t *testing.T) {
 		require.EqualValues(t, 1, f.countDegradedStripes())
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, f.countDegradedStripes())
+	})
+}
+
+func TestAcceptedDrainEndsBesideForeignFiles(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 7
+		options.Settings.ShardCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.fillStorageDisks(0.3)
+		f.addForeignFiles()
+		node := f.ListNodes(config.RoleStorage)[0]
+		require.NoError(t, admin.StartDrain(t.Context(), f.router, admin.DrainTarget{NodeName: node.Config.Name}, false))
+		f.WaitUntil(10*time.Minute, func() error {
+			if !f.refreshView().IsNodeRemoved(node.Config.Name) {
+				return errors.New("the drain has not finished")
+			}
+			return nil
+		})
+		f.requireContents()
+	})
+}
+
+func TestAcceptedRecodingEndsBesideForeignFiles(t *testing.T) {
+	runSimulation(t, configureRecoding, func(t *testing.T, f *fixture) {
+		f.fillStorageDisks(0.3)
+		f.addForeignFiles()
+		f.setCoding(client.Coding{DataFragments: 3, ParityFragments: 3}, 0)
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, fillObjectCount, f.countRecodedObjects())
 	})
 }
 

@@ -48,6 +48,7 @@ type Memory struct {
 	lockedFiles    map[*inode]bool
 	capacityBytes  int64
 	allocatedBytes int64
+	foreignBytes   int64
 	blockBytes     int64
 	mountPoint     string
 	mountID        int
@@ -67,6 +68,13 @@ func (m *Memory) SetCapacity(capacityBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.capacityBytes = capacityBytes
+}
+
+// SetForeignBytes adds foreignBytes to the reported size and usage, like the files of another program.
+func (m *Memory) SetForeignBytes(foreignBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.foreignBytes = foreignBytes
 }
 
 // SetBlockSize makes a hole free only the aligned blocks of blockBytes that it covers, and zero the rest, as XFS does.
@@ -427,8 +435,8 @@ func (m *Memory) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return vfs.DiskUsage{
-		TotalBytes: uint64(m.capacityBytes),
-		UsedBytes:  uint64(m.allocatedBytes),
+		TotalBytes: uint64(m.capacityBytes + m.foreignBytes),
+		UsedBytes:  uint64(m.allocatedBytes + m.foreignBytes),
 		AvailBytes: uint64(max(m.capacityBytes-m.allocatedBytes, 0)),
 	}, nil
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // drainHeadroomPercent of the stored bytes must fit as well, for the overhead of segments and for new puts.
-const drainHeadroomPercent = 5
+// It exceeds the free space at which a rebuild pauses, 5.625% of a disk.
+const drainHeadroomPercent = 6
 
 // sumStoredBytes includes the headroom.
 func (d *draft) sumStoredBytes(observed *observation) (totalBytes uint64) {

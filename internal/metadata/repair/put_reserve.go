@@ -9,7 +9,7 @@ import (
 )
 
 // Background work must not take the space that puts need. So each of its writes names a reserve, a ratio of the disk's
-// capacity, and the disk refuses the write if less would stay free. See docs/internals/repair.md.
+// stored and free bytes, and the disk refuses the write if less would stay free. See docs/internals/repair.md.
 
 const (
 	// maxRebuildReserve is below protocol.RecodingReserveRatio, so that a re-coding leaves space for repairs too.
@@ -63,7 +63,8 @@ func (t *topology) computeCapacityRatio(sizeBytes float64) float32 {
 // lacksReserve reports whether the disk would probably refuse a write with reserve, for which a stripe is read in vain.
 func (t *topology) lacksReserve(diskID protocol.DiskID, reserve float32) bool {
 	disk := t.view.Disk(diskID)
-	return float64(disk.GetFreeBytes()) < mapSpaceErrorFactor*float64(reserve)*float64(disk.GetCapacityBytes())
+	usableBytes := disk.GetStoredBytes() + disk.GetFreeBytes()
+	return float64(disk.GetFreeBytes()) < mapSpaceErrorFactor*float64(reserve)*float64(usableBytes)
 }
 
 // rewrittenBytes estimates the size of the old stripes of the server's rewrites, which stay for a read lease.

@@ -54,7 +54,7 @@ type topology struct {
 	minPlacementEpoch   uint64
 	metadataServerCount int
 	rebuildWeight       int64
-	// capacityBytes sums the healthy disks, and healthyServerCount counts their servers.
+	// capacityBytes sums the stored and free bytes of the healthy disks, and healthyServerCount counts their servers.
 	capacityBytes      uint64
 	healthyServerCount int
 }
@@ -81,7 +81,7 @@ func newTopology(view *clustermap.View) *topology {
 		if health != (diskHealth{}) {
 			t.health[disk.Id] = health
 		} else {
-			t.capacityBytes += disk.CapacityBytes
+			t.capacityBytes += disk.StoredBytes + disk.FreeBytes
 			healthyNodeIDs[disk.NodeId] = true
 		}
 		t.hasReturnedDisk = t.hasReturnedDisk || disk.IsReturned
