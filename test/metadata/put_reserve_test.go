@@ -105,7 +105,8 @@ func TestAcceptedDrainEndsBesideForeignFiles(t *testing.T) {
 		f.fillStorageDisks(0.3)
 		f.addForeignFiles()
 		node := f.ListNodes(config.RoleStorage)[0]
-		require.NoError(t, admin.StartDrain(t.Context(), f.router, admin.DrainTarget{NodeName: node.Config.Name}, false))
+		target := admin.DrainTarget{NodeName: node.Config.Name}
+		require.NoError(t, admin.StartDrain(t.Context(), f.router, target, false))
 		f.WaitUntil(10*time.Minute, func() error {
 			if !f.refreshView().IsNodeRemoved(node.Config.Name) {
 				return errors.New("the drain has not finished")
