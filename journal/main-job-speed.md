@@ -120,3 +120,27 @@ The puts of both builds rise from run to run, so their difference means nothing.
 
 **Question for a fleet.** Commit records, audit records before the reply, the mount's timeouts and the new progress rules came after the runs above. Do they fail or slow the bursts at full size?
 Does a caught-up watcher scan a row after a power loss? The cluster is the same, since those costs grow with the numbers of servers, shards and clients.
+
+d088b62b and e25c5389, the code before those fixes, alternated three times. These are the seconds until the last command had ended. No command failed, and no run differed.
+The floor was 9,231, 5,068 and 5,388 MiB/s for puts, and 10,630, 9,350 and 11,825 for gets. d088b62b always ran first, just after it.
+
+| Burst | e25c5389 | d088b62b |
+|---|---|---|
+| 640 publishes | 9.9; 12.2; 9.5 | 14.0; 10.7; 12.3 |
+| Their downloads | 9.2; 6.9; 7.0 | 12.9; 6.5; 6.7 |
+| Mixed | 33.9; 36.9; 34.9 | 52.1; 38.0; 47.9 |
+| 640 removals | 3.8; 6.0; 4.5 | 10.6; 5.0; 7.2 |
+| The median of those removals | 2.7; 3.3; 1.9 | 8.9; 4.2; 6.5 |
+| 1,408 publishes and downloads | 15.6; 13.8; 15.1 | 16.8; 15.9; 18.6 |
+| 2,816 publishes and downloads | 32.4; 31.7; 44.6 | 37.7; 34.1; 39.9 |
+
+The removals are slower in every pair. The probable cause is their new [listing of commit records](bugs/removed-commit-is-published-later.md), which doubles their seeks. The mixed burst contains them.
+The publishes' difference is within the noise: three more runs of d088b62b took 13.1, 14.2 and 8.4 s. At twice the load, its goodput was 89, 93 and 93%.
+
+**Power loss.** One run had the steady load of the earlier test, on a bucket with 1.6 million files. Its build was d088b62b, except that `cpstore_metadata_watch_scanned_rows_total` omitted the commit histories.
+All servers lost power at second 30 to 32, and were started at 36 to 37.
+
+- That counter was 0 on all 16 servers, so no watcher scanned a row.
+- No command failed. Publishes and downloads resumed between seconds 40 and 50, and had their earlier rate from second 60.
+- The bucket watchers reported all 1,966,080 events once. Their delay was 0.44 s in the median and 1.1 s at the p99, over the whole load.
+- The audit found 3,518 runs identical, and 1,218 removed ones absent.
