@@ -2,16 +2,19 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"sync"
 	"testing"
 	"testing/fstest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
@@ -19,6 +22,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 var writeOnceCreateGrant = admin.Grant{Bucket: writeOnceBucket, CanCreate: true}
@@ -53,7 +57,20 @@ const visiblePath = "empty"
 
 // killAfterFirstCommit leaves a commit record, of whose files only that of visiblePath is committed.
 func (i *interruptionTest) killAfterFirstCommit() *interruptedPublish {
-	files := generateSpreadRun(true)
+	return i.killAfterFirstCommitOf(generateSpreadRun(true))
+}
+
+// generateStripedRun returns a run of so many stripes that one has fragments on any three storage servers.
+func generateStripedRun() fstest.MapFS {
+	run := fstest.MapFS{}
+	for index := range 32 {
+		run[fmt.Sprint("reads.t", index)] = &fstest.MapFile{Data: testutil.GenerateBytes(1 << 20)}
+	}
+	return run
+}
+
+// killAfterFirstCommitOf is killAfterFirstCommit for files, to which it adds that of visiblePath.
+func (i *interruptionTest) killAfterFirstCommitOf(files fstest.MapFS) *interruptedPublish {
 	files[visiblePath] = &fstest.MapFile{}
 	p := i.killBeforeCommits(files)
 	store, _ := i.newPublisherClient("committer")
@@ -208,7 +225,7 @@ func TestIdleCommitOutlastsAnOutage(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			runInConfiguredCluster(t, useInterruptionStageTimeout, func(t *testing.T, f *fixture) {
 				i := f.newInterruptionTest("sequencer", writeOnceCreateGrant)
-				p := i.killAfterFirstCommit()
+				p := i.killAfterFirstCommitOf(generateStripedRun())
 				// That is more than the parity fragments, and a majority of the metadata servers.
 				stopped := f.ListNodes(role)[:3]
 				for _, node := range stopped {
@@ -304,5 +321,85 @@ func TestMalformedCommitRecordIsDiscarded(t *testing.T) {
 		ids, err := objects.ListCommitRecords(f.ctx, bucket, "runs/")
 		require.NoError(t, err)
 		require.Empty(t, ids)
+	})
+}
+
+func TestRetryWaitsForTheDisksOfARecordedCommit(t *testing.T) {
+	for name, changesInOutage := range map[string]bool{"changed before": false, "changed in the outage": true} {
+		t.Run(name, func(t *testing.T) {
+			runInConfiguredCluster(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
+				i := f.newInterruptionTest("sequencer", writeOnceCreateGrant)
+				i.options.Until = instrument.MarkerName
+				p := i.killAfterFirstCommitOf(generateStripedRun())
+				stopped := f.ListNodes(config.RoleStorage)[:3]
+				for _, node := range stopped {
+					node.Kill()
+				}
+				time.Sleep(15 * time.Second)
+				if !changesInOutage {
+					writeAt(t, p.directory+"/"+visiblePath, 0, 100)
+				}
+				store, _ := i.newPublisherClient("retry")
+				p.done.Go(func() { _, p.err = store.Publish(f.ctx, p.directory, i.bucket, p.prefix, i.options) })
+				time.Sleep(30 * time.Second)
+				record, err := f.store.GetObjectClient().FindCommitRecord(f.ctx, i.bucket, p.prefix+"/", i.accessKey)
+				assert.NoError(t, err)
+				assert.NotNil(t, record)
+				writeAt(t, p.directory+"/"+visiblePath, 0, 100)
+				for _, node := range stopped {
+					require.NoError(t, node.Start())
+				}
+				p.done.Wait()
+				require.NoError(t, p.err)
+				i.requireStoredRun(p.prefix, p.files)
+			})
+		})
+	}
+}
+
+func TestRetryUploadsTheRecordedFilesOfReplacedDisks(t *testing.T) {
+	runInConfiguredCluster(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		p := i.killAfterFirstCommitOf(generateStripedRun())
+		for _, node := range f.ListNodes(config.RoleStorage)[:3] {
+			node.Kill()
+			node.ReplaceDisk(filesystem.NewMemory())
+			require.NoError(t, node.Start())
+		}
+		time.Sleep(time.Minute)
+		store, _ := i.newPublisherClient("retry")
+		_, err := store.Publish(f.ctx, p.directory, i.bucket, p.prefix, i.options)
+		require.NoError(t, err)
+		i.requireStoredRun(p.prefix, p.files)
+	})
+}
+
+// The retry is interrupted before each of its requests in turn.
+func TestRetryThatHasFinishedARecordDoesNotDenyThat(t *testing.T) {
+	runConfiguredAtEachRequest(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		failureCount := 0
+		for requestIndex, hasFailed := 0, true; hasFailed; requestIndex++ {
+			i.prefixStart = fmt.Sprint(requestIndex, "-")
+			p := i.killBeforeCommits(generateSpreadRun(false))
+			host := "retry-" + p.prefix
+			store, recorder := i.newPublisherClient(host)
+			ctx, cancel := context.WithCancel(f.ctx)
+			recorder.beforeRequest = func(requestCount int) {
+				if requestCount == requestIndex {
+					f.Network.Crash(host)
+					cancel()
+				}
+			}
+			_, err := store.Publish(ctx, p.directory, i.bucket, p.prefix, i.options)
+			cancel()
+			require.NoError(t, store.Close())
+			hasFailed = err != nil
+			if hasFailed && i.hasObject(p.prefix+"/manifest.json") {
+				failureCount++
+				require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+			}
+		}
+		require.Positive(t, failureCount)
 	})
 }

@@ -32,7 +32,7 @@ Now each metadata server runs a `CommitResolver`, a client like expiry. It appli
 |---|---|
 | The record | Claims the manifest's intent, and takes a publisher's steps on behalf of the record's access key |
 | A record that can never be finished: a file is gone or differs, the key is revoked, the prefix has a manifest | Discards it |
-| A record with a member on too few available disks; another publisher has the claim | Waits |
+| A record with a member that needs unreachable disks; another publisher has the claim | Waits |
 | Prepared members of a plain publish, and the manifest's shard has no intent and no record | Aborts them |
 
 With the defaults a commit is finished within 6 minutes, and members are aborted within 7.

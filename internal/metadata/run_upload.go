@@ -72,7 +72,7 @@ func (s *Server) handleListMembers(
 		return nil, err
 	}
 	var response *protocol.ListMembersResponse
-	unreadableDisks := s.options.Router.View().FindUnreadableDisks()
+	unreadableDisks := findUnreadableDisks(s.options.Router.View())
 	if len(request.ShardIds) > 0 {
 		response, err = s.listMemberPages(ctx, call, request, unreadableDisks)
 	} else {
@@ -97,9 +97,19 @@ func (s *Server) handleListMembers(
 	return response, err
 }
 
+func findUnreadableDisks(view *clustermap.View) shard.UnreadableDisks {
+	disks := shard.UnreadableDisks{All: view.FindUnreadableDisks(), Replaced: map[protocol.DiskID]bool{}}
+	for diskID := range disks.All {
+		if view.IsDiskGone(diskID, false) {
+			disks.Replaced[diskID] = true
+		}
+	}
+	return disks
+}
+
 // listMemberPages answers request.ShardIds, with one page after another until it has maxListedMemberCount members.
 func (s *Server) listMemberPages(
-	ctx context.Context, call *rpc.Call, request *protocol.ListMembersRequest, unreadableDisks map[protocol.DiskID]bool,
+	ctx context.Context, call *rpc.Call, request *protocol.ListMembersRequest, unreadableDisks shard.UnreadableDisks,
 ) (_ *protocol.ListMembersResponse, err error) {
 	afterKeys := map[protocol.ShardID]string{}
 	for index := range min(len(request.ShardIds), len(request.AfterKeys)) {
@@ -180,6 +190,9 @@ func (s *Server) listCommitRecords(
 	scan.readShards = func(reads []shardRead, yield func() error) error {
 		records = nil
 		for _, read := range reads {
+			if read.machine.GetStats().CommitRecordCount == 0 {
+				continue
+			}
 			err := yield()
 			if err != nil {
 				return err

@@ -309,7 +309,9 @@ type StagedMember struct {
 	UploadId []byte                 `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// From Revision5. It was staged without supports_commit_records, and no prepares_commit has followed. So it may
 	// replace a file that was deleted, and counts for no existing commit record.
-	IsUnrecorded  bool `protobuf:"varint,5,opt,name=is_unrecorded,json=isUnrecorded,proto3" json:"is_unrecorded,omitempty"`
+	IsUnrecorded bool `protobuf:"varint,5,opt,name=is_unrecorded,json=isUnrecorded,proto3" json:"is_unrecorded,omitempty"`
+	// From Revision5. It has only its key, but is readable again once its unreachable disks return.
+	AwaitsDisks   bool `protobuf:"varint,6,opt,name=awaits_disks,json=awaitsDisks,proto3" json:"awaits_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *StagedMember) GetUploadId() []byte {
 func (x *StagedMember) GetIsUnrecorded() bool {
 	if x != nil {
 		return x.IsUnrecorded
+	}
+	return false
+}
+
+func (x *StagedMember) GetAwaitsDisks() bool {
+	if x != nil {
+		return x.AwaitsDisks
 	}
 	return false
 }
@@ -639,13 +648,14 @@ const file_list_members_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\"\n" +
 	"\rrun_upload_id\x18\x02 \x01(\x04R\vrunUploadId\x12/\n" +
 	"\amembers\x18\x03 \x03(\v2\x15.cpstore.StagedMemberR\amembers\x12!\n" +
-	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"\x92\x01\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"\xb5\x01\n" +
 	"\fStagedMember\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x1b\n" +
 	"\tupload_id\x18\x04 \x01(\fR\buploadId\x12#\n" +
-	"\ris_unrecorded\x18\x05 \x01(\bR\fisUnrecorded\"\xbf\x01\n" +
+	"\ris_unrecorded\x18\x05 \x01(\bR\fisUnrecorded\x12!\n" +
+	"\fawaits_disks\x18\x06 \x01(\bR\vawaitsDisks\"\xbf\x01\n" +
 	"\x15ListRunUploadsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +

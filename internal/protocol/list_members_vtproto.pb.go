@@ -134,6 +134,7 @@ func (m *StagedMember) CloneVT() *StagedMember {
 	r.Key = m.Key
 	r.Size = m.Size
 	r.IsUnrecorded = m.IsUnrecorded
+	r.AwaitsDisks = m.AwaitsDisks
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -432,6 +433,9 @@ func (this *StagedMember) EqualVT(that *StagedMember) bool {
 		return false
 	}
 	if this.IsUnrecorded != that.IsUnrecorded {
+		return false
+	}
+	if this.AwaitsDisks != that.AwaitsDisks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -875,6 +879,16 @@ func (m *StagedMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsDisks {
+		i--
+		if m.AwaitsDisks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsUnrecorded {
 		i--
 		if m.IsUnrecorded {
@@ -1267,6 +1281,9 @@ func (m *StagedMember) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsUnrecorded {
+		n += 2
+	}
+	if m.AwaitsDisks {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2270,6 +2287,26 @@ func (m *StagedMember) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnrecorded = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

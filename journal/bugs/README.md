@@ -132,6 +132,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`uploads` stopped at the first item that its key may not use](uploads-fails-for-limited-key.md)
 - [A publisher that was killed during its commit blocked a write-once prefix](killed-commit-blocks-prefix.md)
 - [A killed commit kept its space, and then blocked a write-once prefix](killed-commit-needed-its-publisher.md)
+- [In an outage of storage servers, a retry refused or discarded a commit record](outage-discards-commit-record.md)
+- [A retry committed the manifest, and then exited with 6](retry-denies-finished-commit.md)
 - [A killed commit that was removed was published later](removed-commit-is-published-later.md)
 - [A publish that had failed for certain was finished by the next one](failed-publish-is-finished-later.md)
 - [A killed `publish` with a create grant kept its space for a day](killed-publish-keeps-space.md)

@@ -9,10 +9,11 @@ The next `publish --until` published that old state at its marker, without the l
 A publisher does it for an incomplete record before its first upload, which covers files that were deleted in another way.
 
 **Safety.** A discard publishes nothing, and keeps the members, so a publisher that still runs loses only the means to be finished by another process.
-Members on unreachable disks make a record incomplete for a while. So a publisher that conflicts with a visible file keeps the record, and so does one that waits at the recorded marker.
+Members on unreachable disks [do not count as lost](outage-discards-commit-record.md). A publisher that conflicts with a visible file keeps the record, and so does one that waits at the recorded marker.
 
 **Cost.** Each removal sends one more request to each metadata server, beside its deletes. That is one seek in each shard, and one row for each run upload below the prefix.
 So 3,000 removals with 256 shards make 768,000 more seeks, as many as their listings, and no log entry unless they find a record.
+On 240 storage servers, that raised the median removal from 1.9–3.3 s to 4.2–8.9 s. So a shard now counts its records, and a listing seeks only in one that has any. That was not measured again.
 
 **Enclosing prefixes.** The first fix asked only the shard of the prefix's own manifest, so the removal of an enclosing prefix or run left the record. A second reviewer (a model) added the listing of all shards.
 A record that exists before the removal is in one shard, whose leader lists it after a read index. It found no other defect.

@@ -48,6 +48,8 @@ type RunUpload struct {
 	uploads map[string]memberUpload
 	// unrecordedKeys holds those of the listed members with StagedMember.is_unrecorded.
 	unrecordedKeys []string
+	// awaitedKeys holds those of the listed members with StagedMember.awaits_disks.
+	awaitedKeys map[string]bool
 }
 
 // stagedMember is the cached state of one member.
@@ -55,9 +57,6 @@ type stagedMember struct {
 	memberContent
 	memberUpload
 }
-
-// isUnreadable requires a listed member. One that has lost a stripe has only its key.
-func (m stagedMember) isUnreadable() bool { return (m.uploadID == nil) && (m.content == Content{}) }
 
 // memberContent is lost once its shard has reported a higher ID than runUploadID.
 type memberContent struct {
@@ -95,6 +94,7 @@ func (c *Client) OpenRunUpload(ctx context.Context, bucket, prefix string) (*Run
 	}
 	u := &RunUpload{client: c, target: t, members: map[string]memberContent{}, uploads: map[string]memberUpload{}}
 	u.owner = protocol.GetCaller(ctx)
+	u.awaitedKeys = map[string]bool{}
 	u.ids = make([]uint64, c.GetSettings().ShardCount)
 	u.isLoaded = make([]bool, len(u.ids))
 	u.checkedView = c.router.View()
@@ -241,10 +241,12 @@ func (u *RunUpload) GetContent(key string) (_ Content, isStaged bool) {
 	return member.content, isStaged
 }
 
-// IsMemberUnreadable reports whether LoadMembers has found a member of key with too few fragments on available disks.
-func (u *RunUpload) IsMemberUnreadable(key string) bool {
-	member, isStaged := u.getMember(key)
-	return isStaged && member.isUnreadable()
+// AwaitsDisks reports whether LoadMembers has found a member of key that is unreadable until some disks return.
+func (u *RunUpload) AwaitsDisks(key string) bool {
+	_, isStaged := u.getMember(key)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return isStaged && u.awaitedKeys[key]
 }
 
 // proposeCommand sends a command that creates or renews the run upload of a shard, and returns its ID there.

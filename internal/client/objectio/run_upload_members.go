@@ -123,8 +123,8 @@ func (l *memberListing) visitPage(page *protocol.MemberPage) {
 		member.content.Size = int64(listed.Size)
 		copy(member.content.Checksum[:], listed.Checksum)
 		l.visit(listed.Key, member)
-		if listed.IsUnrecorded {
-			l.upload.addUnrecordedKey(listed.Key)
+		if listed.IsUnrecorded || listed.AwaitsDisks {
+			l.upload.recordMemberFlags(listed)
 		}
 		l.afterKeys[page.ShardId] = listed.Key
 	}
@@ -171,7 +171,7 @@ func (u *RunUpload) ForgetLostMembers(ctx context.Context) error {
 // forgetLostMembersAfter finds the closed shards, and the members after afterKey that have lost a stripe.
 func (u *RunUpload) forgetLostMembersAfter(ctx context.Context, afterKey string) error {
 	l := u.newMemberListing(u.listUsedShards(), afterKey, func(key string, listed stagedMember) {
-		if listed.isUnreadable() {
+		if (listed.uploadID == nil) && (listed.content == Content{}) {
 			u.forgetMember(key)
 		}
 	})

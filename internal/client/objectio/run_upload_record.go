@@ -100,10 +100,15 @@ func (u *RunUpload) prepareShard(
 	return u.proposeCommand(ctx, shardID, u.target.Key, command)
 }
 
-func (u *RunUpload) addUnrecordedKey(key string) {
+func (u *RunUpload) recordMemberFlags(listed *protocol.StagedMember) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.unrecordedKeys = append(u.unrecordedKeys, key)
+	if listed.IsUnrecorded {
+		u.unrecordedKeys = append(u.unrecordedKeys, listed.Key)
+	}
+	if listed.AwaitsDisks {
+		u.awaitedKeys[listed.Key] = true
+	}
 }
 
 func (u *RunUpload) findUnrecordedShards() map[protocol.ShardID]bool {

@@ -29,12 +29,6 @@ const (
 	resolverConcurrency = 16
 )
 
-var (
-	errRecordIncomplete = errors.New("a recorded file is neither stored nor staged")
-	errRecordUnreadable = fmt.Errorf("%w: a staged file has too few fragments on available disks",
-		objectio.ErrUnavailable)
-)
-
 // CommitResolver ends the two-phase commits whose publishers have been idle for stage_timeout. It finishes one with
 // a commit record on behalf of its access key, and aborts the members of one without. See journal/commit-records.md.
 //
@@ -227,17 +221,7 @@ func (p *publication) checkRecordedState(ctx context.Context, uploads []*protoco
 	if err != nil {
 		return err
 	}
-	isUnreadable := func(file ManifestFile) bool { return p.stager.upload.IsMemberUnreadable(p.stager.getKey(file)) }
-	isIncomplete, err := p.lacksRecordedFile(ctx, func(file ManifestFile) bool {
-		return p.stager.isStaged(file) || isUnreadable(file)
-	})
-	switch {
-	case isIncomplete:
-		return errRecordIncomplete
-	case (err == nil) && slices.ContainsFunc(p.manifest.Files, isUnreadable):
-		return errRecordUnreadable
-	}
-	return err
+	return p.checkRecordedFiles(ctx)
 }
 
 // commitRecordedState follows checkRecordedState.

@@ -76,6 +76,8 @@ type publication struct {
 	isRecorded bool
 	// incompleteRecord is set while the run upload has a commit record that lacks a file.
 	incompleteRecord *incompleteRecord
+	// hasResumedRecord is set once the call has begun to commit the state of a commit record.
+	hasResumedRecord bool
 	// hasFinishedRecord is set once the call has published the state of a commit record.
 	hasFinishedRecord bool
 	// writtenVersions corresponds to the states of scan. It holds the version that was written since the latest intent,

@@ -26,6 +26,12 @@ import (
 // markerMetadataName is the key of encodeMarkerID's result in the system metadata of a manifest from a commit record.
 const markerMetadataName = "cpstore-marker"
 
+var (
+	errRecordIncomplete = errors.New("a recorded file is neither stored nor staged")
+	errRecordUnreadable = fmt.Errorf("%w: the commit of an interrupted publish needs files on unreachable disks; "+
+		"start their servers, or remove the prefix", objectio.ErrUnavailable)
+)
+
 // incompleteRecord describes a commit record that finishRecordedCommit could not finish.
 type incompleteRecord struct {
 	id       objectio.CommitRecordID
@@ -52,16 +58,19 @@ func (p *publication) recordCommit(ctx context.Context, intent objectio.Conditio
 	return p.stager.upload.RecordCommit(ctx, content, hashFiles(p.manifest.Files), intent)
 }
 
-// explainRecordedFailure converts callErr to ErrOutcomeUnknown if the call's commit record may be, or has been,
-// finished. It does not wrap callErr then, whose sentinel means that the run will never be committed.
+// explainRecordedFailure converts callErr to ErrOutcomeUnknown if a commit record that the call has sent or resumed
+// may be, or has been, finished. It does not wrap callErr then, whose sentinel means that nothing was committed.
 func (p *publication) explainRecordedFailure(ctx context.Context, callErr error, isAborted bool) error {
+	isRefused := errors.Is(callErr, objectio.ErrPreconditionFailed)
 	switch {
-	case (callErr == nil) || !p.hasSentCommitRecord || errors.Is(callErr, objectio.ErrOutcomeUnknown):
+	case (callErr == nil) || errors.Is(callErr, objectio.ErrOutcomeUnknown):
 		return callErr
-	case errors.Is(callErr, objectio.ErrPreconditionFailed) && (isAborted || p.hasFinishedRecord):
+	case !p.hasSentCommitRecord && (!p.hasResumedRecord || isRefused):
+		return callErr
+	case isRefused && (isAborted || p.hasFinishedRecord):
 		return callErr
 	}
-	err := fmt.Errorf("%w: the commit has begun, and the cluster may finish it, "+
+	err := fmt.Errorf("%w: the commit has begun, and is finished or may be finished by the cluster, "+
 		"so repeat this publish: %s", objectio.ErrOutcomeUnknown, callErr.Error())
 	if ctx.Err() != nil {
 		return errors.Join(err, ctx.Err())
@@ -100,10 +109,14 @@ func (p *publication) finishRecordedCommit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isIncomplete, err := recorded.lacksRecordedFile(ctx, recorded.stager.isStaged)
-	if isIncomplete || (err != nil) {
+	err = recorded.checkRecordedFiles(ctx)
+	if errors.Is(err, errRecordIncomplete) {
+		return nil
+	}
+	if err != nil {
 		return err
 	}
+	p.hasResumedRecord = true
 	var run RunInfo
 	key := joinKey(p.prefix, ManifestName)
 	err = p.client.runWithIntent(ctx, p.bucket, key, recorded.manifest.Files, func(intent objectio.Condition) error {
@@ -132,7 +145,7 @@ func (p *publication) finishRecordedCommit(ctx context.Context) error {
 }
 
 // discardIncompleteRecord precedes the first upload after finishRecordedCommit. That could complete the record, and so
-// let a later try publish a state that was removed. Until then, the return of a storage server may still complete it.
+// let a later try publish a state that was removed.
 func (p *publication) discardIncompleteRecord(ctx context.Context) error {
 	if p.incompleteRecord == nil {
 		return nil
@@ -214,15 +227,28 @@ func (p *publication) loadRecordedMembers(ctx context.Context, uploads []*protoc
 	return forEachTransfer(ctx, uploads, getWeight, p.options.Concurrency, restoreUpload)
 }
 
-// lacksRecordedFile reports whether a file is neither stored nor, under an absent key, a member. It follows
-// loadRecordedMembers, so it finds a file that another process commits meanwhile. It calls hasMember concurrently.
-func (p *publication) lacksRecordedFile(ctx context.Context, hasMember func(ManifestFile) bool) (bool, error) {
-	return p.findKeyState(ctx, false, func(file *ManifestFile, state objectio.KeyState) bool {
-		if state.Info.Version == 0 {
-			return !hasMember(*file)
+// checkRecordedFiles fails with errRecordIncomplete if a file is neither stored nor, under an absent key, a member,
+// and otherwise with errRecordUnreadable if such a member awaits its disks. It follows loadRecordedMembers, so it finds
+// a file that another process commits meanwhile.
+func (p *publication) checkRecordedFiles(ctx context.Context) error {
+	var awaitsDisks atomic.Bool
+	isIncomplete, err := p.findKeyState(ctx, false, func(file *ManifestFile, state objectio.KeyState) bool {
+		switch {
+		case state.Info.Version != 0:
+			return MatchFile(state.Info, *file) == FileDiffers
+		case p.stager.upload.AwaitsDisks(p.stager.getKey(*file)):
+			awaitsDisks.Store(true)
+			return false
 		}
-		return MatchFile(state.Info, *file) == FileDiffers
+		return !p.stager.isStaged(*file)
 	})
+	switch {
+	case isIncomplete:
+		return errRecordIncomplete
+	case (err == nil) && awaitsDisks.Load():
+		return errRecordUnreadable
+	}
+	return err
 }
 
 // computeMarkerID returns CommitRecordContent.marker_id. The marker of another run has other times.

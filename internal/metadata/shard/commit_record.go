@@ -87,6 +87,9 @@ func (t *transaction) addRecordChunk(chunk *protocol.CommitRecordChunk) *protoco
 	runUpload := t.findRunUpload()
 	runUpload.HasRecordChunks = true
 	if chunk.Index == chunk.Record.ChunkCount-1 {
+		if runUpload.CommitRecord == nil {
+			t.state.CommitRecordCount++
+		}
 		runUpload.CommitRecord = chunk.Record
 	}
 	t.setRow(t.makeRunUploadKey(bucketID, name), runUpload)
@@ -103,11 +106,12 @@ func (t *transaction) closeRecordedRunUploads() {
 	}
 }
 
-// abortRecordIntent precedes the removal of the commit record of runUpload, if it has one.
-func (t *transaction) abortRecordIntent(bucketID protocol.BucketID, runUpload *row.RunUpload) {
+// releaseCommitRecord precedes the removal of the commit record of runUpload, if it has one.
+func (t *transaction) releaseCommitRecord(bucketID protocol.BucketID, runUpload *row.RunUpload) {
 	if runUpload.CommitRecord == nil {
 		return
 	}
+	t.state.CommitRecordCount -= min(t.state.CommitRecordCount, 1)
 	key := t.makeIntentKey(bucketID, runUpload.Name.Prefix+runfence.ManifestName)
 	intent := &row.Intent{}
 	if t.getRow(key, intent) && (intent.SourceId == protocol.CommitRecordSourceID) {

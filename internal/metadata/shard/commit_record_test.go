@@ -138,3 +138,21 @@ func TestRemovalOfACommitRecordAbortsOnlyTheIntentOfItsResolver(t *testing.T) {
 		})
 	}
 }
+
+func TestCommitRecordCountFollowsTheRows(t *testing.T) {
+	r := newReplica(t)
+	intentIndex := r.openIntent()
+	propose := func(command *protocol.Command, expectedCount int) {
+		r.requireSuccess(command)
+		require.EqualValues(t, expectedCount, r.shard.GetStats().CommitRecordCount)
+	}
+	discard := &protocol.AbortRunUpload{RecordChecksum: make([]byte, recordChecksumSize)}
+	propose(newRecordChunk("other", 1, intentIndex), 1)
+	propose(newRecordChunk("owner", 1, intentIndex), 2)
+	propose(newRecordChunk("owner", 1, intentIndex), 2)
+	propose(addRunUpload(newCommand(testRunPrefix, discard)), 1)
+	propose(addRunUpload(newCommand(testRunPrefix, discard)), 1)
+	propose(addRunUpload(newCommand(testRunPrefix, &protocol.AbortRunUpload{})), 1)
+	propose(newRecordChunk("owner", 1, intentIndex), 2)
+	propose(r.newManifestPut(intentIndex), 0)
+}

@@ -149,7 +149,7 @@ func selectTimerQueue(runUpload *row.RunUpload) queue {
 // closeRunUpload hides the members at once, since no later run upload has the same ID. Ticks then release them.
 func (t *transaction) closeRunUpload(bucketID protocol.BucketID, runUpload *row.RunUpload) {
 	t.deleteRow(t.makeRunUploadKey(bucketID, runUpload.Name))
-	t.abortRecordIntent(bucketID, runUpload)
+	t.releaseCommitRecord(bucketID, runUpload)
 	suffix := rowKey{memberReleaseTag}.addBucketID(bucketID)
 	t.queueRelease(runUpload.Id, suffix)
 	if runUpload.HasRecordChunks {
@@ -213,7 +213,7 @@ func (t *transaction) applyAbortRunUpload() *protocol.Error {
 	case (len(checksum) == 0) || !isRevision5:
 		t.closeRunUpload(t.command.BucketId, runUpload)
 	case bytes.Equal(checksum, runUpload.CommitRecord.GetChecksum()):
-		t.abortRecordIntent(t.command.BucketId, runUpload)
+		t.releaseCommitRecord(t.command.BucketId, runUpload)
 		runUpload.CommitRecord = nil
 		t.setRow(t.makeRunUploadKey(t.command.BucketId, runUpload.Name), runUpload)
 	}

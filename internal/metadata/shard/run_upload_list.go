@@ -10,10 +10,16 @@ import (
 // maxSummarizedRows is the number of rows after which ListRunUploads starts no further run upload.
 const maxSummarizedRows = 4096
 
+// UnreadableDisks holds the disks that cannot supply their fragments.
+type UnreadableDisks struct {
+	// All includes Replaced, whose fragments never return.
+	All, Replaced map[protocol.DiskID]bool
+}
+
 // ListMembers returns a page of the members of a run upload, without their spans.
 // A member that has lost a stripe with unreadableDisks has only its key, so that its publisher stages it again.
 func (s *Shard) ListMembers(
-	db *pebble.DB, request *protocol.ListMembersRequest, ownerKeyID string, unreadableDisks map[protocol.DiskID]bool,
+	db *pebble.DB, request *protocol.ListMembersRequest, ownerKeyID string, unreadableDisks UnreadableDisks,
 ) (*protocol.ListMembersResponse, error) {
 	return runSnapshotQuery(s, db, func(r *reader) (*protocol.ListMembersResponse, error) {
 		deletionIndex, err := s.checkQueriedBucket(request.BucketId)
@@ -26,7 +32,7 @@ func (s *Shard) ListMembers(
 			return &protocol.ListMembersResponse{}, nil
 		}
 		response := &protocol.ListMembersResponse{RunUploadId: runUpload.Id}
-		check := r.newReadabilityCheck(unreadableDisks)
+		check, finalCheck := r.newReadabilityCheck(unreadableDisks.All), r.newReadabilityCheck(unreadableDisks.Replaced)
 		rows := r.makeMemberKey(runUpload.Id, "")
 		start := r.makeMemberKey(runUpload.Id, request.AfterKey).addByte(0)
 		for key, value := range r.scanRange(start, rows.computeEnd()) {
@@ -37,12 +43,14 @@ func (s *Shard) ListMembers(
 			}
 			memberKey := string(key[len(rows):])
 			isUnrecorded := member.UnrecordedIndex > runUpload.PreparedIndex
+			awaitsDisks := false
 			if check.isMemberLost(request.BucketId, memberKey, member) {
+				awaitsDisks = !finalCheck.isMemberLost(request.BucketId, memberKey, member)
 				member = &row.Member{}
 			}
 			response.Members = append(response.Members, &protocol.StagedMember{
 				Key: memberKey, Size: member.Content.GetSize(), Checksum: member.Content.GetChecksum(),
-				UploadId: member.UploadId, IsUnrecorded: isUnrecorded,
+				UploadId: member.UploadId, IsUnrecorded: isUnrecorded, AwaitsDisks: awaitsDisks,
 			})
 		}
 		return response, nil

@@ -204,7 +204,7 @@ func TestLargeRunUploadIsListedAndReleasedInSteps(t *testing.T) {
 	request := &protocol.ListMembersRequest{BucketId: testBucketID, Prefix: testRunPrefix}
 	listedCount := 0
 	for isTruncated := true; isTruncated; {
-		page, err := r.shard.ListMembers(r.db, request, "owner", nil)
+		page, err := r.shard.ListMembers(r.db, request, "owner", UnreadableDisks{})
 		require.NoError(t, err)
 		listedCount += len(page.Members)
 		request.AfterKey = page.Members[len(page.Members)-1].Key

@@ -70,6 +70,8 @@ type Stats struct {
 	IsFollowedByBackup bool
 	// ConcentratedStripeCount counts the marked stripes. They include all that are concentrated under ScannedZoneEpoch.
 	ConcentratedStripeCount, ScannedZoneEpoch uint64
+	// CommitRecordCount counts the run uploads with a commit record.
+	CommitRecordCount uint64
 	// MayLackRemovals reports that a read session may hold a deleted version, of which its key's row has no trace.
 	MayLackRemovals bool
 	// IsIdle reports that the next tick may claim MaxIdleTickElapsedMs, unless another command precedes it.
@@ -207,6 +209,7 @@ func (s *Shard) Publish() {
 	stats.HorizonUnixMs = s.state.HorizonUnixMs
 	stats.ConcentratedStripeCount = s.state.ConcentratedStripeCount
 	stats.ScannedZoneEpoch = s.state.ScannedZoneEpoch
+	stats.CommitRecordCount = s.state.CommitRecordCount
 	stats.HasMoreWork = s.state.HasMoreWork
 	stats.IsIdle = s.state.IsIdle
 	stats.MayLackRemovals = s.mayLackRemovals()

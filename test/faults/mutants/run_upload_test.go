@@ -119,6 +119,14 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			substitution{runsDirectory + "publish_record.go", "p.stager.upload.ForgetUnrecordedMembers()", ""},
 			"./client", "TestEarlierReleaseDoesNotCompleteTheRecordOfARemovedRun",
 		},
+		"record-awaits-disks": {
+			substitution{"internal/client/objectio/run_upload_record.go", "if listed.AwaitsDisks {", "if false {"},
+			"./client", "TestRetryWaitsForTheDisksOfARecordedCommit",
+		},
+		"resumed-record-is-unknown": {
+			substitution{runsDirectory + "publish_record.go", "p.hasResumedRecord = true", ""},
+			"./client", "TestRetryThatHasFinishedARecordDoesNotDenyThat",
+		},
 		"staging-without-deletes": {
 			substitution{stagedPath, "(!mayDelete || p.isWriteOnce())", "mayDelete && false"},
 			"./client", "TestGrowingFileDoesNotBlockAPrefixWithoutDeletes",

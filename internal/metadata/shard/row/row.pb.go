@@ -88,8 +88,10 @@ type State struct {
 	// From Revision5, the index of manifests is either complete, or complete below this bucket ID and key.
 	HasManifestIndex    bool   `protobuf:"varint,901,opt,name=has_manifest_index,json=hasManifestIndex,proto3" json:"has_manifest_index,omitempty"`
 	ManifestBackfillKey []byte `protobuf:"bytes,902,opt,name=manifest_backfill_key,json=manifestBackfillKey,proto3" json:"manifest_backfill_key,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From Revision5, the number of RunUpload rows with a commit_record.
+	CommitRecordCount uint64 `protobuf:"varint,940,opt,name=commit_record_count,json=commitRecordCount,proto3" json:"commit_record_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -372,6 +374,13 @@ func (x *State) GetManifestBackfillKey() []byte {
 		return x.ManifestBackfillKey
 	}
 	return nil
+}
+
+func (x *State) GetCommitRecordCount() uint64 {
+	if x != nil {
+		return x.CommitRecordCount
+	}
+	return 0
 }
 
 // AgeOrigin converts the wall-clock times of the rows that have no shard time.
@@ -2168,7 +2177,7 @@ var File_row_proto protoreflect.FileDescriptor
 const file_row_proto_rawDesc = "" +
 	"\n" +
 	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\"\xd6\f\n" +
+	"span.proto\"\x87\r\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2208,7 +2217,8 @@ const file_row_proto_rawDesc = "" +
 	"\ais_idle\x18\xc6\x05 \x01(\bR\x06isIdle\x12/\n" +
 	"\x13first_history_index\x18\x84\a \x01(\x04R\x11firstHistoryIndex\x12-\n" +
 	"\x12has_manifest_index\x18\x85\a \x01(\bR\x10hasManifestIndex\x123\n" +
-	"\x15manifest_backfill_key\x18\x86\a \x01(\fR\x13manifestBackfillKey\"H\n" +
+	"\x15manifest_backfill_key\x18\x86\a \x01(\fR\x13manifestBackfillKey\x12/\n" +
+	"\x13commit_record_count\x18\xac\a \x01(\x04R\x11commitRecordCount\"H\n" +
 	"\tAgeOrigin\x12\"\n" +
 	"\rshard_time_ms\x18\x01 \x01(\x04R\vshardTimeMs\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"Q\n" +

@@ -56,6 +56,7 @@ func (m *State) CloneVT() *State {
 	r.IsIdle = m.IsIdle
 	r.FirstHistoryIndex = m.FirstHistoryIndex
 	r.HasManifestIndex = m.HasManifestIndex
+	r.CommitRecordCount = m.CommitRecordCount
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -884,6 +885,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if string(this.ManifestBackfillKey) != string(that.ManifestBackfillKey) {
+		return false
+	}
+	if this.CommitRecordCount != that.CommitRecordCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1736,6 +1740,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitRecordCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitRecordCount))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.ManifestBackfillKey) > 0 {
 		i -= len(m.ManifestBackfillKey)
@@ -3824,6 +3835,9 @@ func (m *State) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommitRecordCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitRecordCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5349,6 +5363,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				m.ManifestBackfillKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitRecordCount", wireType)
+			}
+			m.CommitRecordCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitRecordCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

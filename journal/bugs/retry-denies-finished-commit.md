@@ -1,0 +1,9 @@
+# A retry committed the manifest, and then exited with 6
+
+Found by a tester (a model), before the release of [commit records](../commit-records.md). A repeated `publish` finished a record, and an outage began while it compared its directory with that run.
+
+**Cause.** Only a call that had sent a record itself converted its errors to an unknown outcome.
+
+**Fix.** So does one that has begun to commit another call's record. A refusal of its own directory keeps the exit code 4.
+
+**Test.** `TestRetryThatHasFinishedARecordDoesNotDenyThat` interrupts the retry before each request in turn. I saw it fail without the fix.
