@@ -181,7 +181,7 @@ func (l *leader) findRewritablePack(packID protocol.AttemptID) (*shard.PackRecor
 	return pack, nil
 }
 
-// compactPack drops the bytes that are dead now. With mayNarrow, it also does if too few machines are up for its coding.
+// compactPack drops the bytes that are dead now. With mayNarrow, it needs fewer machines than its coding.
 func (l *leader) compactPack(packID protocol.AttemptID, mayNarrow bool) error {
 	pack, err := l.findRewritablePack(packID)
 	if pack == nil {
