@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -72,6 +73,30 @@ func TestInterruptedPublishDeniesNoCommittedManifest(t *testing.T) {
 			}
 		}
 		require.Equal(t, map[int]bool{exitInterrupted: true, exitOutcomeUnknown: true, exitSuccess: true}, exitCodes)
+	})
+}
+
+func TestInterruptedPublishDeniesNoCommitThatTheClusterFinishes(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.delayClientLinks()
+		store := f.NewClient("observer")
+		require.NoError(t, store.CreateBucket(t.Context(), "once", client.BucketOptions{IsWriteOnce: true}))
+		directory := writeRunDirectory(t)
+		var exitCodes []int
+		for delay := linkDelay / 2; !slices.Contains(exitCodes, exitSuccess); delay += linkDelay {
+			destination := "once/" + strconv.Itoa(len(exitCodes))
+			exitCodes = append(exitCodes, f.runInterrupted(delay, func() {}, "publish", directory, destination))
+		}
+		view, err := f.NewObjectClient("operator").RefreshView(t.Context())
+		require.NoError(t, err)
+		time.Sleep(2 * view.Settings().StageTimeout())
+		require.Contains(t, exitCodes, exitOutcomeUnknown)
+		for index, exitCode := range exitCodes {
+			if exitCode == exitInterrupted {
+				_, err := store.Stat(t.Context(), "once", strconv.Itoa(index)+"/"+client.ManifestName)
+				require.ErrorIs(t, err, client.ErrNotFound, "interruption %d", index)
+			}
+		}
 	})
 }
 

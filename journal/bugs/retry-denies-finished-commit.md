@@ -6,4 +6,6 @@ Found by a tester (a model), before the release of [commit records](../commit-re
 
 **Fix.** So does one that has begun to commit another call's record. A refusal of its own directory keeps the exit code 4.
 
-**Test.** `TestRetryThatHasFinishedARecordDoesNotDenyThat` interrupts the retry before each request in turn. I saw it fail without the fix.
+**Signals.** The command line replaced that unknown outcome by the exit code 130 unless a write was in flight. That denied a commit which the cluster then finished, so it now exits with 5.
+
+**Test.** `TestRetryThatHasFinishedARecordDoesNotDenyThat` interrupts the retry before each request in turn. `TestInterruptedPublishDeniesNoCommitThatTheClusterFinishes` covers the signal. I saw both fail without their fixes.

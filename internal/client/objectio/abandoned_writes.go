@@ -63,8 +63,8 @@ func (w abandonedWrite) resolveOutcome(ctx context.Context) (mustReport bool) {
 type abandonedWrites struct {
 	mutex  sync.Mutex
 	writes []abandonedWrite
-	// failureAfterManifest is the latest result of NewErrorAfterManifest.
-	failureAfterManifest *Error
+	// unknownOutcome is the latest argument of RecordUnknownOutcome.
+	unknownOutcome error
 }
 
 type abandonedWritesKey struct{}
@@ -97,13 +97,18 @@ func (c *Client) recordAbandonedWrite(ctx context.Context, t Target, command *pr
 func NewErrorAfterManifest(ctx context.Context, operation string, manifest ObjectInfo, cause error) error {
 	failure := &Error{Operation: operation, Bucket: manifest.Bucket, Key: manifest.Key, WriteID: manifest.WriteID}
 	failure.Err = errors.Join(fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error()), ctx.Err())
+	RecordUnknownOutcome(ctx, failure)
+	return failure
+}
+
+// RecordUnknownOutcome makes ResolveAbandonedWrites return failure, whatever the outcomes of the writes are.
+func RecordUnknownOutcome(ctx context.Context, failure error) {
 	tracker, isTracked := ctx.Value(abandonedWritesKey{}).(*abandonedWrites)
 	if isTracked {
 		tracker.mutex.Lock()
 		defer tracker.mutex.Unlock()
-		tracker.failureAfterManifest = failure
+		tracker.unknownOutcome = failure
 	}
-	return failure
 }
 
 // ResolveAbandonedWrites resolves the writes that a context of TrackAbandonedWrites has recorded, even if ctx has
@@ -115,8 +120,8 @@ func ResolveAbandonedWrites(ctx context.Context) error {
 		return nil
 	}
 	tracker.mutex.Lock()
-	writes, reported := tracker.writes, tracker.failureAfterManifest
-	tracker.writes, tracker.failureAfterManifest = nil, nil
+	writes, reported := tracker.writes, tracker.unknownOutcome
+	tracker.writes, tracker.unknownOutcome = nil, nil
 	tracker.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonedWritesTimeout)
 	defer cancel()

@@ -140,8 +140,13 @@ func (c *Client) Publish(
 	if (err == nil) && p.hasVisibleObjects.Load() {
 		err = p.finishCommittedRun(ctx, run.ManifestInfo)
 	}
+	err = objectio.WrapError("publish", bucket, prefix, err)
+	if (p.hasSentCommitRecord || p.hasResumedRecord) && errors.Is(err, objectio.ErrOutcomeUnknown) {
+		// The record may be finished although no write is in flight.
+		objectio.RecordUnknownOutcome(ctx, err)
+	}
 	if err != nil {
-		return RunInfo{}, objectio.WrapError("publish", bucket, prefix, err)
+		return RunInfo{}, err
 	}
 	run.TransferredCount = int(p.uploadedCount.Load())
 	return run, nil
