@@ -98,11 +98,12 @@ func (v *UnreadableVersion) FormatName() string {
 	return name
 }
 
-// CheckCallerRevision refuses the recover of a release whose quorums are too small for group, which may be nil.
+// CheckCallerRevision refuses the recover of a release that lacks the checks of the cluster's revision, or whose
+// quorums need not include the witness group. settings may be nil.
 // That command changes nothing while a node refuses GET_CACHED_MAP, or a metadata server GET_REPLICAS.
-func (r *SurveyRequest) CheckCallerRevision(nodeName string, group *WitnessGroup) error {
+func (r *SurveyRequest) CheckCallerRevision(nodeName string, settings *Settings) error {
 	minRevision, minRelease := Revision4, "v0.5.0"
-	if group.GetHasHalfQuorum() || group.GetOutgoingHasHalfQuorum() {
+	if settings.GetRevision() >= Revision5 {
 		minRevision, minRelease = Revision5, "v0.6.0"
 	}
 	if r.Revision < minRevision {

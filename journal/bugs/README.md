@@ -669,6 +669,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Admin commands were silently weaker under leaders of v0.2.0](mixed-release-admin-commands.md)
 - [A gateway of v0.2.0 read and deleted the wrong version](old-gateway-ignores-version-id.md)
 - [The `recover` of v0.3.0 fenced groups of upgraded servers, and then failed](old-recover-fences-groups.md)
+- [The `recover` of v0.5.0 bypassed this release's refusals](earlier-recover-bypasses-refusals.md)
 - [A ranged read mixed two versions if the overwrite preceded revision 3](overwrite-before-upgrade-mixes-ranges.md)
 - [A presigned download mixed versions across a gateway's upgrade](presigned-read-across-upgrade.md)
 - [A retention was accepted beside a gateway of v0.2.0](retention-beside-old-gateway.md)

@@ -10,8 +10,6 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // halfQuorumLayout has a third rack for the metadata majority.
@@ -129,35 +127,4 @@ func TestEmptyServersReplaceADestroyedRackOfAHalfQuorum(t *testing.T) {
 		f.requireContents()
 		f.putObjects()
 	})
-}
-
-// The recover of v0.5.0 would take half of the witnesses and one more for a quorum.
-func TestHalfQuorumRefusesTheSurveyOfRevision4(t *testing.T) {
-	for _, layout := range []twoDomainLayout{halfQuorumLayout, {storageRacks: "aaaabbbb", metadataRacks: "aba"}} {
-		t.Run(layout.metadataRacks, func(t *testing.T) {
-			runSimulation(t, layout.configure, func(t *testing.T, f *fixture) {
-				_, err := admin.WaitUntilHealthy(f.newContext(10*time.Minute), f.router)
-				require.NoError(t, err)
-				time.Sleep(10 * time.Second)
-				pool := f.NewNodeRouter(operatorHost).Pool()
-				for role, request := range map[string]rpc.Request{
-					config.RoleMetadata: {
-						Method: protocol.Method_GET_REPLICAS, Response: new(protocol.GetReplicasResponse),
-					},
-					config.RoleStorage: {
-						Method: protocol.Method_GET_CACHED_MAP, Response: new(protocol.GetCachedMapResponse),
-					},
-				} {
-					request.Message = &protocol.SurveyRequest{Revision: protocol.Revision4}
-					payload, err := pool.Call(t.Context(), f.ListNodes(role)[0].Config.Address, request)
-					payload.Release()
-					if layout == halfQuorumLayout {
-						require.ErrorContains(t, err, "run recover of v0.6.0 or later", role)
-					} else {
-						require.NoError(t, err, role)
-					}
-				}
-			})
-		})
-	}
 }

@@ -22,7 +22,7 @@ func (a *Agent) handleGetCachedMap(
 	}
 	// A metadata server refuses GET_REPLICAS instead: without any map, v0.3.0 would report that all are lost.
 	if view.NodeByName(a.options.NodeName).GetRole() == protocol.Role_ROLE_STORAGE {
-		err := request.CheckCallerRevision(a.options.NodeName, view.GetWitnessGroup())
+		err := request.CheckCallerRevision(a.options.NodeName, view.Settings())
 		if err != nil {
 			return nil, err
 		}

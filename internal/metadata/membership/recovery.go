@@ -41,7 +41,11 @@ func (m *Member) getHost() (host *multiraft.Host, isEnrolled bool, err error) {
 func (m *Member) handleGetReplicas(
 	_ context.Context, _ *rpc.Call, request *protocol.SurveyRequest,
 ) (rpc.Message, error) {
-	err := request.CheckCallerRevision(m.options.Node.Name, m.options.Router.View().GetWitnessGroup())
+	var settings *protocol.Settings
+	if view := m.options.Router.View(); view != nil {
+		settings = view.Settings()
+	}
+	err := request.CheckCallerRevision(m.options.Node.Name, settings)
 	if err != nil {
 		// v0.3.0 drops the error, and refers to this log.
 		m.options.Logger.Warn("refused a recovery", "error", err)
