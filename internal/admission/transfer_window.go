@@ -35,27 +35,42 @@ func NewTransferWindow(minLimit, maxLimit int64) *TransferWindow {
 	return &TransferWindow{minLimit: minLimit, maxLimit: maxLimit, available: available, limit: minLimit}
 }
 
-// StartTransfer waits until the window has room for weight, or ctx ends. The caller passes its result to endTransfer.
-func (w *TransferWindow) StartTransfer(ctx context.Context, weight int64) (endTransfer func(error), _ error) {
+// Transfer holds weight in a TransferWindow.
+type Transfer struct {
+	window    *TransferWindow
+	weight    int64
+	startTime time.Time
+}
+
+// StartTransfer waits until the window has room for weight, or ctx ends. The caller must end the result once.
+func (w *TransferWindow) StartTransfer(ctx context.Context, weight int64) (Transfer, error) {
 	weight = min(weight, w.minLimit)
 	err := w.available.Acquire(ctx, weight)
 	if err != nil {
-		return nil, err
+		return Transfer{}, err
 	}
 	w.mutex.Lock()
 	w.inFlightWeight += weight
 	w.mutex.Unlock()
-	startTime := time.Now()
-	return func(err error) { w.releaseWeight(weight, time.Since(startTime), err) }, nil
+	return Transfer{window: w, weight: weight, startTime: time.Now()}, nil
 }
 
-func (w *TransferWindow) releaseWeight(weight int64, duration time.Duration, err error) {
+// End releases the weight of a transfer whose result is err.
+func (t Transfer) End(err error) { t.EndWithDelay(time.Since(t.startTime), err) }
+
+// EndWithDelay is End for a transfer that can take long on an idle link. delay is the part of its duration that is
+// compared with MaxPromptTransferDuration.
+func (t Transfer) EndWithDelay(delay time.Duration, err error) {
+	t.window.releaseWeight(t.weight, time.Since(t.startTime), delay, err)
+}
+
+func (w *TransferWindow) releaseWeight(weight int64, duration, delay time.Duration, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	growth := w.meter.RecordDelivery(weight, w.limit, duration, TargetRoundDuration)
 	var change int64
 	switch {
-	case duration >= MaxPromptTransferDuration:
+	case delay >= MaxPromptTransferDuration:
 		change = -min(weight, w.limit-w.minLimit)
 	case (err == nil) && (w.limit < w.inFlightWeight*2+w.minLimit):
 		// Only a limit that is in use grows, so that it can shrink within a few rounds.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -57,13 +58,14 @@ func (t *s3Target) Close() error {
 func (t *s3Target) forEachRequest(parent context.Context, count int, send func(context.Context, int) error) error {
 	group, ctx := errgroup.WithContext(parent)
 	for index := range count {
-		endRequest, err := t.requestWindow.StartTransfer(ctx, 1)
+		transfer, err := t.requestWindow.StartTransfer(ctx, 1)
 		if err != nil {
 			break
 		}
 		group.Go(func() error {
-			err := send(ctx, index)
-			endRequest(err)
+			meter := &delayMeter{dueTime: time.Now()}
+			err := send(context.WithValue(ctx, delayMeterKey{}, meter), index)
+			transfer.EndWithDelay(meter.endStep(0), err)
 			return err
 		})
 	}

@@ -229,6 +229,48 @@ func TestRequestsToS3StoreFollowItsRate(t *testing.T) {
 	})
 }
 
+// Each copy takes over 3 s, however many are in flight.
+func TestRequestsToDistantS3StoreGrowInNumber(t *testing.T) {
+	const fileCount, initialRequestCount, connectionBytesPerSecond = 128, 16, 120 << 10
+	for name, c := range map[string]struct {
+		fileBytes     int
+		roundTripTime time.Duration
+		options       mirror.Options
+	}{
+		"several requests": {fileBytes: 1, roundTripTime: time.Second, options: mirror.Options{DeleteDelay: time.Hour}},
+		"long body":        {fileBytes: 200 << 10, roundTripTime: 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSites(t, func(t *testing.T, source, target *site) {
+				files := map[string]string{}
+				for index := range fileCount {
+					files[fmt.Sprint(index)] = strings.Repeat("1", c.fileBytes)
+				}
+				source.publishFiles("run", files)
+				var putCount, maxPutCount int
+				var mutex sync.Mutex
+				addPuts := func(count int) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					putCount += count
+					maxPutCount = max(maxPutCount, putCount)
+				}
+				target.interceptRequests(func(request *http.Request) int {
+					if request.Method == http.MethodPut {
+						addPuts(1)
+						defer addPuts(-1)
+					}
+					bodyDuration := time.Duration(request.ContentLength) * time.Second / connectionBytesPerSecond
+					time.Sleep(c.roundTripTime + bodyDuration)
+					return 0
+				})
+				requireCatchUp(source, target, c.options)
+				require.Greater(t, maxPutCount, 2*initialRequestCount)
+			})
+		})
+	}
+}
+
 func TestFileThatItsRunHasCopiedIsNoProblem(t *testing.T) {
 	runWithSites(t, func(_ *testing.T, source, target *site) {
 		source.publishFiles("run", map[string]string{"file": "1"})

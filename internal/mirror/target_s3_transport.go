@@ -93,6 +93,10 @@ func (t *s3Target) sendRequest(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	meter, hasMeter := request.Context().Value(delayMeterKey{}).(*delayMeter)
+	if hasMeter {
+		meter.endStep(max(request.ContentLength, 0))
+	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	response, err := t.transport.RoundTrip(request.WithContext(ctx))
 	if err != nil {

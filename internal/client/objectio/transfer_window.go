@@ -28,11 +28,11 @@ func runInWindow[T any](ctx context.Context, byteCount int, transfer func() (T, 
 	if !hasWindow {
 		return transfer()
 	}
-	endTransfer, err := window.StartTransfer(ctx, int64(byteCount))
+	started, err := window.StartTransfer(ctx, int64(byteCount))
 	if err != nil {
 		return result, ConvertError(ctx, err, ErrUnavailable)
 	}
 	result, err = transfer()
-	endTransfer(err)
+	started.End(err)
 	return result, err
 }
