@@ -1,12 +1,14 @@
 package metadata_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
@@ -102,5 +104,20 @@ func TestOnlyVoterServesAfterInterruptionWithEmptiedWitnesses(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.putObject("key", 100)
 		f.requireContents()
+	})
+}
+
+// Every witness answers, so a report of silent ones would mislead the operator.
+func TestStatusSeparatesUnverifiedServerFromSilentWitnesses(t *testing.T) {
+	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
+		f.restartWithEmptiedWitnesses(func(first *simcluster.Node) func() {
+			return func() { f.startNodes(first) }
+		})
+		time.Sleep(time.Minute)
+		status, _ := admin.DiagnoseCluster(t.Context(), f.NewRouter("operator"), admin.ShortLeaderWait, time.Minute)
+		require.NotNil(t, status)
+		warnings := strings.Join(status.Verdict.Warnings, "\n")
+		require.Contains(t, warnings, "2 nodes not verified by the witnesses")
+		require.NotContains(t, warnings, "without an answer from the witnesses")
 	})
 }

@@ -131,7 +131,8 @@ func (n NodeStatus) listMetadataProblems() (problems []string) {
 	}
 	addProblemIf(n.MetadataDisk.IsFull(), "has a full disk")
 	addProblemIf(n.IsDiskHung, "has a hung disk")
-	addProblemIf(n.lacksWitnesses(), "has no answer from the witnesses")
+	addProblemIf(n.LacksGenerationLease, "has no answer from the witnesses")
+	addProblemIf(n.isOnlyUnverified(), "is not verified by the witnesses; its log has the cause")
 	addProblemIf(n.IsReadLogFailing, "cannot write its record of reads")
 	return problems
 }

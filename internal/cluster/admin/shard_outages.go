@@ -16,14 +16,15 @@ const (
 	outageOfLease shardOutage = "Reads and writes fail in %d of %d shards, whose leaders have no answer " +
 		"from the witnesses"
 	outageOfVotes shardOutage = "Reads and writes fail in %d of %d shards, in which a replica is down and another " +
-		"has no answer from the witnesses"
+		"is not verified by the witnesses"
 	outageOfRecords shardOutage = "Writes fail in %d of %d shards, in which a replica is down while too few " +
 		"witnesses can save their state"
 	outageOfHungDisks shardOutage = "Writes fail in %d of %d shards, whose metadata disks hang"
 	outageOfFullDisks shardOutage = "Writes fail in %d of %d shards, whose metadata disks are full"
 )
 
-func (n NodeStatus) lacksWitnesses() bool { return n.IsUnverified || n.LacksGenerationLease }
+// isOnlyUnverified reports whether the witnesses answer the server, which has their lease, and have not verified it.
+func (n NodeStatus) isOnlyUnverified() bool { return n.IsUnverified && !n.LacksGenerationLease }
 
 // hasWritableWitnessQuorum reports whether a quorum of the witnesses is up and can save its state.
 func (s *Status) hasWritableWitnessQuorum(view *clustermap.View) bool {

@@ -175,7 +175,8 @@ func (s *Status) listWarnings() (warnings []string) {
 	addNodes("too slow to lead", func(node NodeStatus) bool { return node.IsSlow })
 	addNodes("with a full metadata disk", func(node NodeStatus) bool { return node.MetadataDisk.IsFull() })
 	addNodes("with a hung metadata disk", func(node NodeStatus) bool { return node.IsDiskHung })
-	addNodes("without an answer from the witnesses", NodeStatus.lacksWitnesses)
+	addNodes("without an answer from the witnesses", func(node NodeStatus) bool { return node.LacksGenerationLease })
+	addNodes("not verified by the witnesses, for a cause that each one logs", NodeStatus.isOnlyUnverified)
 	addNodes("refusing reads of audited buckets, since audit_log_directory cannot be written",
 		func(node NodeStatus) bool { return node.IsReadLogFailing })
 	addNodes("with a wrong clock", func(node NodeStatus) bool { return node.DescribeClockSkew() != "" })

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -58,6 +59,8 @@ type testCluster struct {
 	sentBytes  atomic.Int64
 	revision   atomic.Uint32
 	witnesses  testWitnesses
+	// logger, unless nil, is that of the hosts which are opened next.
+	logger *slog.Logger
 
 	mutex sync.Mutex
 	// acknowledged maps each group's positions to the data that was acknowledged there.
@@ -204,6 +207,7 @@ func (c *testCluster) openHost(nodeID protocol.NodeID) (*Host, error) {
 		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID},
 		NewStateMachine: newSequenceMachine, Sizes: sizes, GetRevision: c.revision.Load,
 		Witnesses:         witnessClient{c, nodeID},
+		Logger:            c.logger,
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID%2 == 1 },
 		HasLease:          func() bool { return !c.nodes[nodeID-1].lacksLease.Load() },
 	})

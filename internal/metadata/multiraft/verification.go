@@ -23,6 +23,8 @@ const (
 	unverifiedCount = 0
 	// countRecordInterval is the time after which an idle store finds that its start number is fenced.
 	countRecordInterval = 2 * time.Second
+	// minFailureLogInterval separates the log records of a verification whose error keeps changing.
+	minFailureLogInterval = 10 * time.Second
 )
 
 // verification is the state of a store's verification.
@@ -63,6 +65,8 @@ func (l *eventLoop) freezeUnverifiedCount() {
 
 // runVerifications is a goroutine that runs from Start on.
 func (h *Host) runVerifications() {
+	var loggedText string
+	var loggedTime time.Time
 	for failureCount := 0; h.ctx.Err() == nil; {
 		var err error
 		delay := countRecordInterval
@@ -78,8 +82,10 @@ func (h *Host) runVerifications() {
 		case errors.Is(err, ErrRolledBack):
 			h.fail(err)
 		case err != nil:
-			if failureCount == 0 {
-				h.options.Logger.Warn("the store counts only in unanimous decisions until the witnesses answer",
+			isNewCause := (err.Error() != loggedText) && (time.Since(loggedTime) >= minFailureLogInterval)
+			if (failureCount == 0) || isNewCause {
+				loggedText, loggedTime = err.Error(), time.Now()
+				h.options.Logger.Warn("the store counts only in unanimous decisions until the witnesses verify it",
 					"error", err)
 			}
 			failureCount++

@@ -19,6 +19,8 @@ type testWitnesses struct {
 	extraRecordDelay atomic.Int64
 	// sharedRecordCount counts the calls of RecordCounts with several stores.
 	sharedRecordCount atomic.Int64
+	// fenceFailure, if set, is the result of FenceStore.
+	fenceFailure atomic.Pointer[error]
 
 	mutex          sync.Mutex
 	counts, fences map[uint64]uint64
@@ -88,6 +90,10 @@ func (c witnessClient) RecordCounts(ctx context.Context, counts map[uint64]uint6
 func (c witnessClient) FenceStore(
 	ctx context.Context, storeID, minStartNumber uint64, _ bool,
 ) (startNumber, recordedCount uint64, err error) {
+	failure := c.cluster.witnesses.fenceFailure.Load()
+	if failure != nil {
+		return 0, 0, *failure
+	}
 	err = c.call(ctx, 0, func(w *testWitnesses) {
 		recordedCount = w.counts[storeID]
 		startNumber = max(minStartNumber, w.fences[storeID]+1, raftlog.GetStartNumber(recordedCount)+1)
