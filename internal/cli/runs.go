@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -116,7 +118,7 @@ func (a *application) warnOfExternalLinks(directory string, manifest client.Mani
 	for index, link := range manifest.Links {
 		isAbsolute := path.IsAbs(link.Target) || filepath.IsAbs(link.Target)
 		isOutside := !filepath.IsLocal(path.Join(path.Dir(link.Path), link.Target))
-		if isOmitted[targetPaths[index]] || isAbsolute || isOutside {
+		if isOmitted[targetPaths[index]] || isAbsolute || isOutside || isRedirectedLink(directory, link) {
 			external = append(external, link)
 		}
 	}
@@ -125,6 +127,21 @@ func (a *application) warnOfExternalLinks(directory string, manifest client.Mani
 			"the run holds the links, not their targets (see --follow-links)\n",
 			len(external), external[0].GetLocalPath(), external[0].GetLocalTarget())
 	}
+}
+
+// isRedirectedLink reports whether the leading ".." of link's target leave a followed directory, so that they lead to
+// another path in the run than on the disk.
+func isRedirectedLink(directory string, link client.ManifestLink) bool {
+	target := link.GetLocalTarget()
+	if !strings.HasPrefix(target+"/", "../") || (path.Clean(target) != strings.TrimSuffix(target, "/")) {
+		return false
+	}
+	localTarget, err := os.Stat(filepath.Join(directory, link.GetLocalPath()))
+	if err != nil {
+		return false
+	}
+	storedTarget, err := os.Stat(filepath.Join(directory, path.Dir(link.GetLocalPath()), target))
+	return (err != nil) || !os.SameFile(localTarget, storedTarget)
 }
 
 // resolveLink returns the final target of link, relative to directory and with slashes. It fails for a dangling link.

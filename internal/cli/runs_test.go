@@ -171,6 +171,22 @@ func TestPublishWarnsOfLinkWithExcludedTarget(t *testing.T) {
 	})
 }
 
+// The run holds work/report at a greater depth, where the target of its link is a/results/data.
+func TestPublishWarnsOfLinkThatLosesItsTargetInFollowedDirectory(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		parent := t.TempDir()
+		for _, name := range []string{"results/a/b", "results/data", "work/report"} {
+			require.NoError(t, os.MkdirAll(filepath.Join(parent, name), 0o700))
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(parent, "results/data/reads"), nil, 0o600))
+		require.NoError(t, os.Symlink("../../../work/report", filepath.Join(parent, "results/a/b/report")))
+		require.NoError(t, os.Symlink("../../data", filepath.Join(parent, "results/a/b/intact")))
+		require.NoError(t, os.Symlink("../../results/data", filepath.Join(parent, "work/report/input")))
+		output := f.runCommand(exitSuccess, "publish", filepath.Join(parent, "results"), "runs/42", "--follow-links")
+		assert.Contains(t, output.stderr, `1 of the symbolic links point outside the run, such as "a/b/report/input"`)
+	})
+}
+
 func TestPublishReportsItsWaitForAClaim(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		ctx, cancel := context.WithCancel(t.Context())
