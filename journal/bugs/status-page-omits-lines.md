@@ -7,3 +7,6 @@ Found by a tester (a model). The page said "6+3 coding" while the command said t
 **Fix.** `Status.ListSummary` builds the lines for both. A long name wraps. The form's target is the search's heading. The search trims the bucket's name, and the end of a key that does not exist as it is.
 
 **Tests.** `TestPageHasEveryLineOfTheCommand`, `TestPageShowsNoSizeOfADownServer`, `TestLongNamesFitAPhone`, `TestResultOfFindIsInViewOnAPhone`, `TestFindIgnoresPastedSpaces`.
+
+A reviewer (a model) compared the page in Chromium at 390 px with `status`, on real processes that were healthy, degraded and in an outage, and tried 15 searches. The lines agreed.
+But the result of Find still cut long names of servers, which now wrap too. `TestLongNamesInResultOfFindFitAPhone` failed without that.

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 )
 
 func findChromium(t *testing.T) string {
@@ -59,12 +61,14 @@ const phoneFrame = `<body style="margin: 0"><iframe width="390" height="4000" st
 		range.selectNodeContents(cell);
 		return range.getBoundingClientRect().height > 30;
 	});
+	const cutNames = [...page.querySelectorAll('#location span')].filter(
+		name => name.getBoundingClientRect().right > 390);
 	page.querySelectorAll('.scroll').forEach(table => table.scrollTo(10000, 0));
 	const names = [...page.querySelectorAll('td:first-child')];
 	const hiddenNames = names.filter(cell => cell.getBoundingClientRect().left < 0 ||
 		cell.getBoundingClientRect().width > 200 || cell.scrollWidth > cell.clientWidth);
 	document.title = page.documentElement.scrollWidth + ' px, ' + wrappedCells.length + ' wrapped cells, ' +
-		hiddenNames.length + ' hidden names';
+		(hiddenNames.length + cutNames.length) + ' hidden names';
 "></iframe>`
 
 // CheckPhoneLayout requires that page fits a width of 390 px, that no short name or number in its tables wraps,
@@ -99,6 +103,17 @@ func TestLongNamesFitAPhone(t *testing.T) {
 	}
 	_, page := fetchPage(t, startPage(t, status, nil), http.MethodGet, "admin", testSecret)
 	CheckPhoneLayout(t, page)
+}
+
+func TestLongNamesInResultOfFindFitAPhone(t *testing.T) {
+	const name = "sequencing_centre_cambridge_building_7_storage-"
+	content := buildPage(admin.Summarize(newTestStatus(8, 3, 16)), nil)
+	content.Search = search{Query: "runs/key", Location: &admin.Location{
+		Stripes: []admin.StripeLocation{{DataFragmentCount: 1, Nodes: []string{name + "1", name + "2"}}},
+	}}
+	var page strings.Builder
+	require.NoError(t, getPageTemplate().Execute(&page, content))
+	CheckPhoneLayout(t, page.String())
 }
 
 // searchFrame submits the form at a phone's size, and then reports whether the result is in view.
