@@ -3,6 +3,7 @@
 package client_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 
@@ -36,5 +37,27 @@ func TestKnownIssueWatchReportsEarlierCopyWithUnreadableFiles(t *testing.T) {
 		defer watcher.Close()
 		isReported := slices.Contains(f.readKeys(watcher), "copy/manifest.json")
 		testutil.RequireKnownIssue(t, isReported, "the incomplete copy is reported")
+	})
+}
+
+func TestKnownIssueGetOnSlowLinkFetchesRedundantFragments(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		const objectBytes = 32 << 20
+		f.putData("key", make([]byte, objectBytes))
+		sumSentBytes := func() (total int) {
+			for _, node := range f.listStorageNodes() {
+				total += f.Network.Host(node.Config.Name).GetSentBytes()
+			}
+			return total
+		}
+		for _, node := range f.listStorageNodes() {
+			f.Network.SetBandwidth(node.Config.Name, "reader", 128<<10)
+		}
+		initialBytes := sumSentBytes()
+		_, err := f.NewClient("reader").GetTo(f.ctx, bucket, "key", io.Discard, client.GetOptions{})
+		require.NoError(t, err)
+		ratio := float64(sumSentBytes()-initialBytes) / objectBytes
+		t.Logf("the storage servers have sent %.2f times the object's size", ratio)
+		testutil.RequireKnownIssue(t, ratio > 1.25, "hedges have fetched fragments that the get did not need")
 	})
 }

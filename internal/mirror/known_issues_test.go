@@ -3,6 +3,7 @@
 package mirror_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/mirror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -171,4 +173,22 @@ func TestKnownIssueRepublishedRunKeepsEarlierDelayBesideOtherContent(t *testing.
 		isReplaced := target.requireAnyText("42/a") == "2"
 		testutil.RequireKnownIssue(t, isReplaced, "the replacement precedes the end of DeleteDelay")
 	})
+}
+
+func TestKnownIssueStampExceedsMetadataLimit(t *testing.T) {
+	// The limits are those of a cluster and of its gateway.
+	for usesS3, limitBytes := range map[bool]int{false: protocol.MaxAttributesBytes, true: 8 << 10} {
+		t.Run(fmt.Sprint("usesS3=", usesS3), func(t *testing.T) {
+			runWithSites(t, func(t *testing.T, source, target *site) {
+				target.usesS3 = usesS3
+				metadata := map[string]string{"notes": strings.Repeat("x", limitBytes-20)}
+				source.putWithOptions("large", "1", client.PutOptions{UserMetadata: metadata})
+				source.putText("small", "1")
+				_, err := catchUp(source, target, mirror.Options{})
+				isOmitted := slices.Equal(target.listKeys(), []string{"small"})
+				testutil.RequireKnownIssue(t, isOmitted, "the object with large metadata has no copy")
+				require.ErrorContains(t, err, "the limit is")
+			})
+		})
+	}
 }

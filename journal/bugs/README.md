@@ -128,6 +128,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A publish waited for the quota that its own removed files held](obsolete-members-fill-quota.md)
 - [`publish` and `verify` omitted a file that was replaced during each listing](publish-omits-replaced-file.md)
 - [`--follow-links` omitted the files of a linked directory](follow-links-omits-directories.md)
+- [A link in a followed directory dangled without a warning](link-in-followed-directory-dangles.md)
+- [The manual's command for digests printed escaped keys](digest-recipe-prints-keys.md)
 - [After a restore, `publish` rewrote 16 files in each timeout](publish-waits-for-each-unreadable-file.md)
 - [`uploads` stopped at the first item that its key may not use](uploads-fails-for-limited-key.md)
 - [A publisher that was killed during its commit blocked a write-once prefix](killed-commit-blocks-prefix.md)
@@ -239,6 +241,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A bucket got the ID of a lost one, and showed its objects](bucket-id-is-assigned-twice.md)
 - [Emptied witnesses let an old metadata disk pass its check](emptied-witnesses-pass-old-disk.md)
 - [An emptied witness stayed incomplete, and the next restart stopped the cluster](emptied-witness-stays-incomplete.md)
+- [Neither `status` nor a log said that the witnesses had lost their state](unverified-server-hides-cause.md)
 - [A replica that differed from all others kept leading](diverged-leader-keeps-serving.md)
 - [A server of an empty cluster voted in the original groups](empty-cluster-server-votes.md)
 - [A restore stopped at the quarantined store of an empty cluster](recovery-refuses-for-store-of-empty-cluster.md)
@@ -621,6 +624,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Mirroring
 
+- [The mirror's stamp exceeds the limit on metadata](mirror-stamp-exceeds-metadata-limit.md)
 - [A mirror to S3 failed on a slow link, or with 1,024 descriptors](mirror-opens-too-many-connections.md)
 - [A run was never mirrored to MinIO beside one with a longer name](minio-listing-ends-early.md)
 - [A mirror replaced the only copy of a version that a recovery had lost](mirror-overwrites-lost-version.md)

@@ -8,6 +8,6 @@ Found by a tester (a model). A `get` of 100 MiB exited with 6 at 10 Mbit/s, wher
 
 **Safety.** Only the time at which a transfer gives up changes. A context's deadline still bounds it, and so do the 64 slow calls of one stripe. No commit or reclamation depends on that timeout.
 
-**Cost.** One allocation for each such request, and no packet. A get on a slow link still hedges, and transfers two to three times its bytes; `download` does not.
+**Cost.** One allocation for each such request, and no packet. A get on a slow link still hedges, and transfers two to three times its bytes; `download` does not. `TestKnownIssueGetOnSlowLinkFetchesRedundantFragments` shows that.
 
 **Test.** `TestSingleObjectWaitsWhileSlowLinkTransfersBytes` failed without the fix.

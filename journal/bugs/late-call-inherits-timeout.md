@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Cost.** A request may outlast its caller by one timeout.
 
 **Test.** `TestLateCallGetsAWholeTimeout`.
+
+A reviewer (a model) started twelve reads, listings and stats 1.7 s apart in an outage. Each got its whole timeout, and no more.

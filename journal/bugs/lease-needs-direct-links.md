@@ -11,6 +11,6 @@ and the third zone's maintenance was accepted. Every get then failed, although t
 
 **Cost.** None while the links work. A tunnel opens after 2 s of silence, so the lease can lapse briefly first.
 
-**Limit.** A control leader that needs the tunnels cannot change the witnesses, or acknowledge a change that they must save.
+**Limit.** A control leader that needs the tunnels cannot change the witnesses, or acknowledge a change that they must save: `TestKnownIssueControlLeaderWithoutLinksToWitnessesConfirmsNoChange`.
 
 **Test.** `TestLeaseIsRenewedThroughTunnels`, which a model saw fail without the fix.

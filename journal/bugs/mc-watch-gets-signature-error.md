@@ -7,3 +7,5 @@ Found by a tester (a model). `mc mirror --watch` blamed the secret key, and retr
 **Fix.** The gateway refuses that extension of MinIO before it checks the signature. The answer reveals nothing about a bucket or a key.
 
 **Test.** `TestListeningForNotificationsIsNotImplemented`.
+
+A reviewer (a model) tried four forms of `mc watch` and `mc mirror --watch`. Each said that watching is not supported.

@@ -9,3 +9,5 @@ Found by a tester (a model). `--dry-run` exited with 0, and a staged publish upl
 **Test.** `TestPublishRefusesAnEmptyDirectoryNameAndAnOversizedFile`.
 
 **Review.** A model that had not written the change saw the test fail without the fix.
+
+A second one tried `--dry-run`, `--until`, `--follow-links` and exactly 1 TiB on the real program, and found no defect.

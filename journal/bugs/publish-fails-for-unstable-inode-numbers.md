@@ -9,3 +9,5 @@ Found by a tester (a model). On sshfs, while the kernel evicted inodes, `publish
 **Rejected.** Ignoring those numbers: with `--trust-mtime`, only they show that another file of the same size and time has taken a path.
 
 **Test.** `TestManifestEqualsTheDirectoryAtOneInstant`, `TestPublishUntilDistinguishesContentsWithOneTimestamp`.
+
+A reviewer (a model) replaced a staged file by one of equal size and time on sshfs, while inodes were evicted. The run had the new content, also with `--trust-mtime`.

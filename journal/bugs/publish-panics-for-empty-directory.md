@@ -9,3 +9,5 @@ Found by a tester (a model). `publish "$DIR"` with an unset variable printed a s
 **Test.** `TestPublishRefusesAnEmptyDirectoryNameAndAnOversizedFile`.
 
 **Review.** A model that had not written the change saw the test fail without the fix.
+
+A second one passed an empty path to eight forms of the commands. None panicked.

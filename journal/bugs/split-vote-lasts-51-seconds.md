@@ -10,6 +10,6 @@ A lead from a tester, a model. In simulation, after ten failed terms, one more s
 
 **Cost.** Two messages a second for each waiting candidate and silent voter.
 
-**Limit.** An election that needs one slow voter still takes several terms: up to 56 s in simulation if each of its log operations takes 2 s, and 170 s at 5 s.
+**Limit.** An election that needs one slow voter still takes several terms: up to 56 s in simulation if each of its log operations takes 2 s, and 170 s at 5 s: `TestKnownIssueElectionWithSlowVoterOutlastsRequestTimeout`.
 
 **Tests.** `TestSplitVoteEndsWaitForVotes`, `TestLostVoteIsRequestedAgain`.

@@ -7,3 +7,5 @@ Found by a tester (a model). A FUSE daemon was restarted during the last read, a
 **Fix.** Every failed system call is retried, unless it lacks permission or its path is too long or loops. A search that fails does not count as a removed marker.
 
 **Test.** `TestPublishUntilOutlastsAnOutageOfItsSourceAfterTheMarker`.
+
+A reviewer (a model) also left the share unmounted for 25 s after the marker, and rewrote a file meanwhile. The run equalled the directory.

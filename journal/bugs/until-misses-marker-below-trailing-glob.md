@@ -7,3 +7,5 @@ Found by a tester (a model). `--until 'Analysis/**'` waited without end for `Ana
 **Fix.** It tries a last `**`.
 
 **Test.** `TestPublishUntilFindsAMarkerBelowATrailingGlob`.
+
+A reviewer (a model) tried eleven patterns on the real program, three of which must not match, and found no defect.

@@ -3,12 +3,15 @@
 package metadata_test
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 // The lost rack may have the only record that the restarted server has an old disk.
@@ -78,5 +81,22 @@ func TestKnownIssueOneOfTwoRacksVerifiesNoInterruptedMetadataServer(t *testing.T
 		f.startNodes(f.listNodesInRack("a")...)
 		time.Sleep(time.Minute)
 		f.requireContents()
+	})
+}
+
+func TestKnownIssueControlLeaderWithoutLinksToWitnessesConfirmsNoChange(t *testing.T) {
+	runSimulation(t, configureOneShardWithTunnels, func(t *testing.T, f *fixture) {
+		time.Sleep(20 * time.Second)
+		nodes := f.listMetadataNodes()
+		storageNames := listHostNames(f.ListNodes(config.RoleStorage)...)
+		f.separateHosts(listHostNames(nodes[1]), storageNames[:3])
+		f.separateHosts(listHostNames(nodes[2]), storageNames[3:])
+		nodes[0].PowerOff()
+		time.Sleep(40 * time.Second)
+		f.putObject("key", 100)
+		update := client.BucketUpdate{Retention: new(time.Hour)}
+		err := f.store.UpdateBucket(f.newContext(time.Minute), bucketName, update)
+		t.Log(err)
+		testutil.RequireKnownIssue(t, errors.Is(err, client.ErrOutcomeUnknown), "a change of a bucket is not confirmed")
 	})
 }
