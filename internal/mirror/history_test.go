@@ -164,20 +164,15 @@ func TestHistoryUnderFaults(t *testing.T) {
 		writeContext, stopWriters := context.WithCancel(t.Context())
 		readContext, stopReaders := context.WithCancel(t.Context())
 		var writers, readers sync.WaitGroup
-		keyCount, prefixCount, minFaultCount := counterKeyCount, runPrefixCount, faultCount
-		if testing.Short() {
-			keyCount, prefixCount, minFaultCount = 1, 1, faultCount/2
-		}
-		for index := range keyCount {
+		for index := range counterKeyCount {
 			writers.Go(func() { h.writeCounter(writeContext, fmt.Sprint("counter-", index)) })
 			readers.Go(func() { h.checkCounter(readContext, index) })
 		}
-		for index := range prefixCount {
+		for index := range runPrefixCount {
 			writers.Go(func() { h.republishRun(writeContext, fmt.Sprint("run-", index)) })
 			readers.Go(func() { h.checkRun(readContext, index) })
 		}
-		startTime := time.Now()
-		for count := 0; (count < minFaultCount) || (time.Since(startTime) < time.Minute); count++ {
+		for startTime, count := time.Now(), 0; (count < faultCount) || (time.Since(startTime) < time.Minute); count++ {
 			h.injectFault(random, restartFollower)
 		}
 		stopWriters()

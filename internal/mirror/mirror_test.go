@@ -440,17 +440,13 @@ func TestOppositeMirrorsComeToRest(t *testing.T) {
 func TestLagShowsOutageOfEitherSite(t *testing.T) {
 	runWithEachTarget(t, func(t *testing.T, source, target *site) {
 		m, _ := startFollower("mirror", source, target, mirror.Options{})
-		idleDuration, outageDuration := time.Minute, 3*time.Minute
-		if testing.Short() {
-			idleDuration, outageDuration = 15*time.Second, time.Minute
-		}
 		for index, isolated := range []*site{source, target} {
-			time.Sleep(idleDuration)
+			time.Sleep(time.Minute)
 			require.Less(t, m.GetStatus().Lag, time.Second)
 			isolated.Network.Isolate("mirror")
 			source.putText("key", fmt.Sprint(index))
-			time.Sleep(outageDuration)
-			require.InDelta(t, outageDuration.Seconds(), m.GetStatus().Lag.Seconds(), 15)
+			time.Sleep(3 * time.Minute)
+			require.InDelta(t, 180, m.GetStatus().Lag.Seconds(), 15)
 			isolated.Network.Heal()
 			target.waitForText("key", fmt.Sprint(index))
 		}

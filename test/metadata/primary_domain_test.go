@@ -63,9 +63,6 @@ func TestReadsSurviveTheLossOfTheSecondaryDomain(t *testing.T) {
 		{twoDomainLayout{storageRacks: "abababab", metadataRacks: "ababab", usesZones: true}, "a", "b"},
 	} {
 		t.Run(fmt.Sprint(testCase.layout), func(t *testing.T) {
-			if testing.Short() && (testCase.layout.metadataRacks != "aba") {
-				t.Skip("all layouts take several minutes under the race detector")
-			}
 			runSimulation(t, testCase.layout.configure, func(_ *testing.T, f *fixture) {
 				f.putObjects()
 				secondaryNodes := f.listNodesInRack(testCase.secondaryRack)
