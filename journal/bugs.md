@@ -142,3 +142,4 @@ the owner, and discards later manifest changes and removals. Both the fragment i
 
 `TestMinorityAnswersNoForwardedLookup` needs a commit at the new leader before the old one steps down, about 0.7 s after the partition. With three of five voters left, the first vote
 splits in about 1 of 100 partitions, and the commit then takes 0.9 s. The test now checks the lookup after each partition, and repeats the partition until the old leader has outlasted the commit.
+Another model has read it, and found it as strict as before.

@@ -58,7 +58,7 @@ The race detector now sees 15 minutes of faults in place of 11, on several topol
 The long faults still outlast the lease and the repair delay. The simulation with default timers is unchanged in `make test`.
 
 **Review.** A model that had not made the change found every check and limit unchanged, and Pebble's copy different only in that trace. One thing is lost: the race detector no longer sees the default timers.
-It did not run the race simulations.
+It did not run the race simulations. `TestSimulationWithDefaultTimers` has since restored one with the default timers. It took 906 s of one core, and is the longest test of CI.
 
 ## The processor time is the limit
 

@@ -47,5 +47,5 @@ To say which writes the source has, the harness could read the survivor's log in
 That needs every remaining replica, so the survivors then have all earlier writes.
 
 Two wrong guesses. The rule of one manifest version does not hold across a recovery: a manifest on a surviving shard was read before the assignment,
-its lost file after it, and a concurrent publish restored that file before the check of the runs. The rule now starts when `recover` returns.
+its lost file after it, and a concurrent publish restored that file before the check of the runs. The rule now exempts only a read that misses a file between the loss and the return of `recover`.
 And `Publish` seemed unable to rewrite an unreadable file under a deadline. It waits 30 s for the fragments first, and the harness had given it 10 s.

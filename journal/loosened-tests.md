@@ -1,32 +1,33 @@
 # Tests that were loosened
 
-A model that had made none of these changes read each, and asked whether the test is as strict as before. It restored the strict form where the code passes it reliably.
-The counts are runs in simulated time on a loaded machine.
+A model that had made none of these changes read each, and asked whether the test is as strict as before. It restored the strict form where the code passes it.
+The counts are runs on a loaded machine, in simulated time unless stated.
 
 ## Restored
 
 | Change | What was lost | Now |
 |---|---|---|
 | ca4b0746: the tests of `verify` and `undelete` kill m+1 storage servers instead of all | Nothing required that a failed lookup is not reported as a difference or a missing version | Both go on to kill all servers, and require `ErrUnavailable`. Each passed 50 of 50 |
+| ca4b0746: the refused put has a full stripe, and the read lacks only m+1 servers | A small put and a read without most storage servers | `TestClientThatReachesFewStorageServersWritesAndReadsNothing` cuts only the client off, so that lookups succeed. It passed 20 of 20 |
 | 05b0f5b3: two encryption tests refresh the writer's map after the change of `object_layout` | A new client's first put was not checked | Both use a new client again, and passed 1,060 of 1,060 |
+| 05b0f5b3: the upgrade test repeats a put until it is encrypted | The first put after `settings --object-layout 2` | That command now [waits for every node](bugs/plaintext-after-layout-change.md). The first put must be encrypted, and the first one of v0.4.0 refused. It passed its one run on real processes |
 | 7179f0df, d96f1898: the overload test and the failover test exempt the witnesses' polls from the packet rate | Each storage server had 3 more packets a second | No exemption. Each passed 690 of 690 |
+| d088b62b: two tests of a killed publish require one kill after the commit record instead of four | Kills by absolute index could skip most of the commit, since the number of earlier requests varies | A second series of kills counts from the first `CommitMembers`. Both require four again, and passed 10 of 10 |
+| 367ea694: a client test repeats a command whose output has [the AWS CLI's race](bugs/aws-crt-race-fails-client-test.md) | The failure of another file in the same command | The command is repeated only if no transfer has failed in another way |
+| 3255c2fb: the [orphan check](bugs/orphan-check-counts-rebalancing.md) limits each orphan's age | Endless moves passed, since each orphan is young | After random faults, `TestSimulatedFragmentMovesEnd` requires four rebalancer cycles without a move. It failed for a rebalancer that was patched never to end. The other simulations lack this check |
+| [Race simulations](ci-schedule.md) have 3 minutes of faults and a lease of 30 s | The race detector never saw the default timers | `TestSimulationWithDefaultTimers` runs the first seed in full. One such run passed, in 906 s of one core |
+| 8ee42c36, 70a3ece9: under `-short`, two tests of the mirror are smaller, and one of the secondary domain has two of its six layouts | The race detector saw no concurrent copies of different counters or runs | All three have their full form. Under the race detector the mirror's passed 3 of 3, in 550 s together, and the other its one run, in 630 s |
+| Simulated clusters refuse [tunnels](tunnels.md) by default | Most simulated tests had one path to each server, unlike production | They allow them; see [below](#tunnels-in-simulated-clusters) |
 
 ## Still weaker
 
 | Change | What is lost | What prevents the strict form |
 |---|---|---|
-| ca4b0746, d88aeb54: four tests require `ErrUnreadable` with m+1 servers down instead of most, and first wait for a full witness group | A read beyond the witness quorum, and a second failure while the group is small. The refused put has a full stripe instead of a small object | [Lookups need that quorum](bugs/lease-refuses-reads.md). With all servers killed, each of the four fails with `ErrUnavailable` |
-| 6b164627: the harness ignores a manifest's version for calls that overlap a recovery | One version may be seen before and after a missing file | A publish may restore a lost file before the check of the runs, so that the manifest is never renamed. The design allows it; the strict form was not run |
-| 05b0f5b3: the upgrade test repeats a put until it is encrypted | The first put after `settings --object-layout 2` may be plaintext | That command does not wait until every server has the map; see below. The strict form was not run on real processes |
-| d96f1898: the stall test exempts one poll a second on each link | 3 of the 15 packets a second during the stall | Without the exemption it failed 1 of 770 runs, with a put refused as overloaded. With it, 0 of 600 |
-| [Race simulations](ci-schedule.md) have 3 minutes of faults and a lease of 30 s | The race detector never sees the default timers | One such simulation took about 2,600 s of one core. It was not repeated |
-| 8ee42c36: under `-short`, the mirror's history test has half the faults, one counter and one run, and its lag test a shorter outage | The race detector sees no concurrent copies of different counters or runs. `make test` has the full form | The full history test passed once under the race detector, in 358 s instead of 130 s. That is too few runs to call it stable |
-| Simulated clusters refuse [tunnels](tunnels.md) by default | Most simulated tests have one path to each server, unlike production | Seven tests arrange a race on one link, and others would pass without their race. Each needs a fault on the tunnel too |
-| 3255c2fb: the [orphan check](bugs/orphan-check-counts-rebalancing.md) limits each orphan's age, and no longer waits for a scan without any | Endless moves pass, since each orphan is young. A late orphan has the whole limit | The old form fails a correct rebalance that outlasts the limit, and found endless work only by chance. It needs a separate check that moves end, with a limit derived from the stored bytes |
+| ca4b0746, d88aeb54: four tests require `ErrUnreadable` with m+1 servers down instead of most, and first wait for a full witness group | A read while most storage servers are down, and a second failure while the group is small | [Lookups need that quorum](bugs/lease-refuses-reads.md). With all servers killed, each of the four fails with `ErrUnavailable` |
+| 6b164627: the harness exempts calls during a recovery from the rule of one manifest version | A read that begins between the loss of the majority and the return of `recover` may miss a file of a manifest that keeps its version | A publish may restore a lost file before the check of the runs, so that the manifest is never renamed. The exemption covered every call of that period, and now covers only those reads. The narrower form passed 24 of 24 simulations |
+| d96f1898: the stall test exempts one poll a second on each link | 3 of the 15 packets a second during the stall | Without the exemption it failed 1 of 770 runs, with a put refused as overloaded. With it, 0 of 600. The puts have the capacity that they had before the polls existed |
+| ae0311fd: `TestEqualPacketLossRarelyDegradesServer` allows 4 degradations in 40 trials, where one trial allowed none | A rate below about 5% is noticed less often; a higher one more often | The detector [degrades a server in about 1 of 300 trials](bugs/heavy-loss-hides-degradation.md), so the single trial failed at that rate |
 | 3255c2fb: the fixture may have 3 MiB instead of 2 | Only a limit on the repository's growth; no check of the product | The fixture now holds runs, and has 2,805,390 bytes |
-| Two tests of a killed publish require one kill after the commit record instead of four. No second model has read this row | A test may reach fewer points of the commit. The checks of each run are unchanged | The commit's requests are concurrent, so the number that follow the record varies: 3 to 7 in one of the tests |
-
-Outside the harness, `TestRebalanceOfFewFragmentsEnds` and `TestAddedServerDoesNotKeepNearlyEmptyClusterRebalancing` detect an endless rebalance, but not after random faults.
 
 ## As strict as before
 
@@ -36,20 +37,22 @@ Outside the harness, `TestRebalanceOfFewFragmentsEnds` and `TestAddedServerDoesN
 | 853bad28: three tests of term starts [avoid an election's save](bugs/recovery-repeats-version.md) | Their assertions are unchanged, and they arrange the same state by other means. The count of saves is now taken after a shutdown instead of a crash |
 | fa6de169: a witness test compares the oldest member set instead of the epoch | A completed change that omits a member replaces that set. The epoch also rose for a change that had only begun, which is allowed |
 | a8f2a5b4: an adoption test waits for a rebalance's deletes | The final count is unchanged, and the wait is a further assertion. It no longer loses the majority with such a delete pending, whose copy a recovery rightly retains |
+| ae0311fd: `TestMinorityAnswersNoForwardedLookup` repeats its partition | Each partition requires the refusal, and the test ends only after one in which the old leader outlasted the commit |
+| 89ab1064: the tests of an unreadable ballot and of unreadable term starts expect errors | The node no longer gives up those files. The new tests require that it forgets no promise and discards no term start |
+| d088b62b: three storage servers stop before the first is emptied | It removes a race with repair from the setup. The assertions are unchanged |
 
-## The layout is not enforced at once
+## Tunnels in simulated clusters
 
-Each server enforces `object_layout` [once it has the new map](bugs/plaintext-after-layout-change.md), which can be after the change has returned.
+A build that logged each tunnel ran the 1,727 tests of the packages with simulated clusters, except the fault harness and the access tests, which had tunnels already. Seven failed.
+In each, a tunnel had bypassed the test's fault on one link, and the answer was right for what then happened. None showed a bug. Another 89 opened a tunnel; those with a fault on a link were read, since they could pass without their race.
 
-- A writer with the old map left a plaintext fragment on a disk in 3 of 310 runs. A new client had the old map in 0 of 300, so the restored tests can fail only if both happen.
-- `TestShardRefusesNewPlaintextInObjectLayout2` failed 3 of 300 runs, because the shard's leader accepted the commit. It now waits for one heartbeat first, and passed 1,200 of 1,200.
+| Tests with `simcluster.RefuseTunnels` | With tunnels |
+|---|---|
+| `TestPromiseRefusedCopyRetryFencesFirstTry`, `TestRefusedCompletionRetryFencesFirstTry` | fail: the first try commits before the retry |
+| `TestVersioningIsReportedOnlyOnceEveryShardAppliesIt`, `TestOldPresignedPutNeedsNoControlGroup` | fail: the gateway reaches the leader, and succeeds |
+| `TestTraceNamesDelayedLeaderOfInlineObject`, `TestSlowRequestLogIgnoresSlowSource`, `TestUndeletePrefixContinuesAfterManifestExpires` | fail: the delayed request is repeated through a tunnel |
+| `TestPromiseAbandonedHeadReopensNoSession`, `TestLagCoversCommitThatIsNotRead`, `TestRunsSurviveRacingCommands`, `TestCheckReportsUnansweredFragmentsAsUnchecked` | pass, but a tunnel bypasses the delay or the partition that they need |
+| `TestServerWithoutWitnessesCountsTowardNoMajority`, `TestVerdictIsOutageWhileASoleVoterLacksItsLease` | fail, since a later change [renews the lease through tunnels](bugs/lease-needs-direct-links.md) |
+| `TestServerWithoutGenerationLeaseLeadsNoShard`, `TestRecoveryRefusesWhileOneOfAllSilentVotersHasTheLease`, `TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration` | pass, but after that change no longer have their server without a lease |
 
-To remove both, the change must wait until every server that is up has the map.
-
-## With tunnels allowed
-
-One run allowed tunnels in every simulated cluster. 1,308 tests passed, and these seven failed, which pass with the default. Their causes were not examined.
-The count is a lower bound: the last of them ended `./client` with a panic, and `./test/metadata` was stopped after 225 s, which left at least 274 tests unfinished.
-
-- `./internal/gateway`: `TestOldPresignedPutNeedsNoControlGroup`, `TestPromiseRefusedCopyRetryFencesFirstTry`, `TestRefusedCompletionRetryFencesFirstTry`, `TestVersioningIsReportedOnlyOnceEveryShardAppliesIt`
-- `./client`: `TestTraceNamesDelayedLeaderOfInlineObject`, `TestSlowRequestLogIgnoresSlowSource`, `TestUndeletePrefixContinuesAfterManifestExpires`
+`TestWritesContinueWhileTheLeaderReceivesNoStorageHeartbeats` would have passed without a handover, since the heartbeats arrive through a tunnel. It keeps its tunnels, and now requires another leader.

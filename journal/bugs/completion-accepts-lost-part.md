@@ -42,3 +42,5 @@ On real processes, three of twelve storage servers were stopped for longer than 
 and each repetition would resume the same upload. The fix only shortens the list that the leader proposes.
 
 **Tests.** `TestCompletionKeepsPartsOnLostServers`, which fails without the fix, and `TestCommitOfAPutDiscardsPartsOnLostServers`.
+
+**Review.** Another model has read this second fix, and found no defect. It has also read the later change to the setup of these tests, which keeps their assertions.

@@ -15,3 +15,5 @@ One of three equally lossy servers becomes degraded in about 1 of 300 runs of `T
 **Review.** A reviewer (a model) found no fault in the fix, and traced that failure. For a second after the loss begins, the link between two servers has at most one late slot by chance, so they report no delay.
 The third then sees exactly what a single lossy server sees, and a detector that waited for certainty would miss the prompt handover. The effect is a handover for 15 s.
 So one random trial was a wrong test. `TestEqualPacketLossRarelyDegradesServer` replaces it, and allows 4 degradations in 40 trials. It notices a rate of 20% in 92% of its runs, where the single trial did in 20%.
+
+Another model has read the replacement. It notices a rate above about 5% more often than the single trial did, and a lower one less often; see [the loosened tests](../loosened-tests.md#still-weaker).

@@ -58,3 +58,5 @@ They now log each such refusal with its address and key, and the error says so: 
 
 **`status` names the callers.** The control leader remembers the last 64 hosts that it has refused. While they block the first bucket, `status` reports an outage with those hosts. `status --wait` still checks only the servers.
 Any host can still cause that wait, since the keys of another genesis cannot be verified. Test: `TestStatusNamesTheHostThatBlocksTheFirstBucket`, which a model saw fail without the change.
+
+Another model has read that logging, and found no defect. The warnings are sampled, so a client cannot fill the log.

@@ -18,7 +18,7 @@ scan dates from the end of the load, and a later one from the start of the previ
 once all that appeared within the limit are gone. The final check for empty disks is unchanged. There are two differences:
 
 - An orphan that appears after the load has the whole limit, as the promise says, and not only the remainder.
-- Background work that never ends no longer fails this check. It did so only by chance, as the scan at 56 s shows.
+- Background work that never ends no longer fails this check. It did so only by chance, as the scan at 56 s shows. `TestSimulatedFragmentMovesEnd` checks that moves end.
 
 The check needs servers that return the IDs: with older ones, only a scan without orphans passes.
 

@@ -23,3 +23,5 @@ The newest records can have as little as three eighths of the space, instead of 
 **Review.** A model that had not written the change found that each pair kept one record above its share. With more pairs than records that fit, nothing was evicted: 1,500 pairs filled 1.5 MB of a log of 1 MiB.
 A pair now loses records until it is within its share; `TestEvictionKeepsTheLimitIfNoRecordFitsAShare` failed before. A copy can also have half of the space, and is later copied as a whole, so the manual understated the temporary space.
 The reviewer also saw that [a full disk stopped the eviction](full-disk-stops-audit-eviction.md).
+
+Another model has read the change to the share, and found no defect.

@@ -27,3 +27,5 @@ The first try let the shard discard the records at a deleter's `FenceBatch`. It 
 
 **Test.** `TestRemovalOfAPrefixDiscardsItsInterruptedCommit`, `TestRemovalOfAnEnclosingPrefixDiscardsInterruptedCommits`, `TestUploadsDoNotCompleteTheRecordOfDeletedFiles`, `TestAbortWithAChecksumRemovesOnlyThatCommitRecord`.
 For v0.5.0, `TestEarlierReleaseDoesNotCompleteTheRecordOfARemovedRun`, which I saw fail without the fix, and `TestRecordCoversTheMembersThatAnEarlierReleaseHasStagedBeforeIt`.
+
+**Review.** A third model has read the listing of all shards, with its pages and redirects, and found no defect. The discard also affects a publisher that still runs below the prefix, as under Safety.

@@ -17,3 +17,5 @@ Over TLS, the timeout of a write now bounds a pause, as on plain TCP, and not a 
 **Review.** A reviewer (a model) found in simulations that this fix removed the timeout of a refused request. On a slow link each retry is a slow transfer, so a stripe for full or overloaded disks,
 or a large commit to a shard without a leader, was resent without end. Now only 64 calls of one operation get such progress (`rpc.SlowCallBudget`), and a listing's answer refills that.
 It costs one allocation for each commit or lookup of a job. Tests: `TestJobTimesOutOnSlowLinkIfServersKeepRefusing` and `TestRetriesOnSlowLinkDoNotCountAsProgressForEver`.
+
+Another model has read the budget and each query that uses it, and found no defect. Only the listing of commit records fetches several pages without a refill, which matters above 64,000 records on a slow link.

@@ -50,3 +50,5 @@ server beside an old witness, and an upgrade from v0.5.0 gave no stale read and 
 - The `recover` of v0.5.0 completed with five of eight witnesses. See `TestHalfQuorumRefusesTheSurveyOfRevision4`.
 - A zone with only metadata servers counted toward the zones that a stripe needs. So 4+2 in two storage zones got a half quorum, which tolerates fewer failures, although its stripes
   survive neither zone's loss. See `TestMetadataZoneDoesNotMakeAStripeSurviveAZone`.
+
+Another model has read both fixes, and found no defect. It restored the four layouts that `-short` had skipped.

@@ -35,3 +35,5 @@ With real processes, two or three metadata servers with simultaneous read errors
 **Tests.** Those of `test/metadata/unreadable_state_test.go`; `TestKnownIssueUnreadableStateStopsOnlyMetadataServer` and `TestKnownIssueUnreadableBallotStopsNode` show what stays.
 `TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration` is the only one that fails if the node accepts a leader without the generation lease.
 A model saw `TestUnreadableBallotStopsNoServerThatHasLeftTheWitnesses` fail without the rule for `ballot`, which came after the review.
+
+Another model has read the first reviewer's changes (89ab1064), and found no defect and no weaker test.
