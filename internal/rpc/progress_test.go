@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	progressTimeout = 3 * time.Second
+	// progressTimeout is below backlogReportInterval. The simulated link delivers bytes once a second, and up to two
+	// consecutive deliveries end a frame, which is no progress.
+	progressTimeout = 5 * time.Second
 	// A reply of slowReplyBytes takes 2 s on a link of slowBytesPerSecond.
 	slowReplyBytes, slowBytesPerSecond = 512 << 10, 256 << 10
 	maxTestDuration                    = 10 * time.Minute

@@ -20,3 +20,6 @@ A server dropped all reports behind a backlog of replies, which the link's progr
 
 **Tests.** `TestUnansweredCallTimesOutBesideSlowReplies` was seen to fail without the fix, and `TestQueuedCallWithReportsWaitsBesideSlowReplies` without the reports behind a backlog.
 `TestReplyWaitsBehindLongBacklog` and `TestLateReplyHasProgressDuringItsOwnTransfer` cover the calls that must still wait.
+
+With a timeout of 3 s, the second test failed 31 of 450 runs. The simulated link delivers a write each second, and a check that sees a frame's end reports nothing, so a pong between two replies left a gap of 3 s.
+The tests' timeout is now 5 s, which is still below every wait that they must outlast.
