@@ -132,7 +132,8 @@ test-known: install-clients
 		MYPYPATH=test/known/testdata/processes .tools/boto3/bin/mypy --ignore-missing-imports --cache-dir .tools/mypy-cache $$directory || exit 1; \
 	done
 	go test -tags known -count 1 -timeout 60m -parallel $$(($$(nproc) / 3 + 1)) -v ./test/known
-	go test -tags known,assertions -count 1 -v -run '^TestKnownIssue' ./client ./internal/gateway ./test/access ./test/metadata ./internal/metadata/multiraft ./internal/mirror ./internal/admission ./internal/mount ./internal/mount/namespace
+	go test -tags known,assertions -count 1 -v -run '^TestKnownIssue' ./client ./internal/gateway ./test/access ./test/metadata ./internal/metadata/multiraft ./internal/mirror ./internal/admission ./internal/mount ./internal/mount/namespace \
+		./internal/base/localfile ./internal/cluster/routing
 	go test -tags known,clients -count 1 -v -run '^TestKnownIssue' ./test/clients
 
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.

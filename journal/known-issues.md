@@ -4,7 +4,8 @@
 
 **The list.** Each entry of [the page](../docs/known-issues.md) names its tests. `TestEntriesEqualExpectedFailureTests` compares those names with the source, the list of scenarios and the Makefile, in both directions.
 It cannot tell whether a test shows what its entry says. These variants are argued, and have no test of their own: the two that need MinIO's lax conditions, a directory marker's put,
-witnesses that resume from memory snapshots, a lost write during a pause of all clocks, and two of the three causes of a gap in the term starts.
+witnesses that resume from memory snapshots, a lost write and `--skip-existing` during a pause of all clocks, emptied or drained witnesses beside an old disk,
+a share's longer cache, a failback beside a partly reclaimed object, and two of the three causes of a gap in the term starts.
 
 **Markers.** A scenario that does not show its bug fails CI, so `scenarios.txt` has two markers that allow a pass. An `intermittent` one depends on a race or on the CPU's speed.
 A `manual` one also runs only with `-manual`: it takes over about 150 s, saturates cores, builds or needs another program, or needs over 2 GB or another kernel. Nothing notices if such a scenario stops working.
@@ -36,6 +37,13 @@ With a silent or incomplete member, a save can thus be hidden only by two such m
 
 **Cost.** One flag in two existing answers, and no request. After a power failure that leaves a witness down, `recover` needs that witness or the flag for a survivor with undecided writes.
 If the control group survives such a failure, it marks the term starts as lost until every replica has caught up, with the same effect on `recover` and none on clients.
+
+**Review.** A model that had not written this agrees. If every holder is an old copy, the servers have the state of a power failure without the abort, so only the last option could end the case.
+
+## A lost put of a write-once key
+
+After a restore, no server has a record of a put that followed the backup. A bucket that refused its key would have to refuse every absent key. The fragments of a stripe are no such record, since an inline object has none.
+That argument is a reviewer's (a model), and no second one has read it.
 
 ## A pause of all clocks
 

@@ -150,6 +150,19 @@ and [a broken run](bugs/mirror-late-overwrite-breaks-run.md); nobody else has re
 Each copy of an audited bucket left a `read` record for each of its 44 objects, and the target cluster's bucket was audited too.
 It did not check a cloud service, TLS, virtual hosts, an abort that overlaps its upload's completion within the store, a cluster target under faults, or speed.
 
+A fourth model checked the reasons for the open [known issues](../docs/known-issues.md):
+
+| Known issue | Verdict |
+|---|---|
+| A delayed delete, and an upload that survives a paused sweep | No fix within S3. |
+| A delayed single put | Uploads for all writes would fix it, except for a directory marker. That was rejected for its cost, and not tried. |
+| A key that MinIO hides | No listing finds it. A record of the mirror's own keys could, and was not tried. |
+| An expired record of a removal | No fix without a permanent record, since the source has the same state as without the return. |
+| A run that is published three times | A fix must not restart the delay for a run that changes daily. None was tried. |
+| A changed copy of v0.5.0, and changed metadata | Reading each such copy, and comparing the metadata, would find them. Neither was tried. |
+| A version that the store has restored | It has the stamp and the content of a copy that was never replaced. Only the store's version history differs, which the mirror does not read. |
+| An unreadable copy | Only a read of each copy finds it, which is the work of `fsck`. |
+
 ## Cost at 1,000 servers
 
 A follower is one watcher. Every 10 s it lists one key, fetches the end of each log and renews its positions, which is three requests to each metadata server, and it fetches a target cluster's map. A comparison lists the prefix, and looks each key up in batches at both sites.

@@ -74,8 +74,8 @@ as when all its co-voters answer before any witness runs.
 ## What stays
 
 `lost_commits.go`, `history_conflict.go` and `history_id.go` are not unreachable. A cluster is at revision 3 during its upgrade, a majority or the witnesses can be
-rolled back together (as by restoring every virtual machine from snapshots), and backups compare history IDs. Their tests now roll the witnesses back too. The three
-known issues of that detection needed a single old disk to vote, which no longer happens, so their tests are gone.
+rolled back together (as by restoring every virtual machine from snapshots), and backups compare history IDs. Their tests now roll the witnesses back. The three
+known issues of that detection needed a single old disk to vote, which no longer happens, so their tests now roll the witnesses back too.
 
 ## Cost at 1,000 servers with one metadata server down
 

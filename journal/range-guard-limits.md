@@ -117,6 +117,12 @@ These are the requests of mc 2025-08-13. The copy has the same headers in all th
 The second fix ends the case of a single process, and leaves that of two, like the first row of the first table. Unlike the other fixes of this section, it was [built later](bugs/mc-self-copy-after-overwrite.md).
 If its session is lost, the gateway refuses a restoration. The overwritten put stays a noncurrent version, so [no data is destroyed](bugs/mc-self-copy-lost-write.md).
 
+## Review
+
+A model that had not written this has checked each row's two situations, and the four attempts, without running the tools. It found no refuted row. Each shows that a server must either miss the wrong result or refuse
+a correct request. The delayed write's second situation needs two clocks behind one address, or a presigned URL. A refusal could therefore narrow that case,
+but not for a later write of another client or in the same second.
+
 ## Lost sessions were no such cases
 
 Three known issues needed an eviction, a restart of several metadata servers or a recovery. Their entries argued that the reader then looks like a new one. But the

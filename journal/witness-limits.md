@@ -38,6 +38,14 @@ a copy that has run meanwhile has fenced the store, which any basic quorum shows
 
 A reviewer (a model) has checked the bound and each row, and found no error. One layout has no proof: with a single storage machine in a third rack, the group has no half quorum, and needs the primary rack.
 
+## Old copies beyond the bound
+
+The bound also covers two known losses. This section is a reviewer's (a model), who has checked the bound again; no second one has read it.
+
+- **One old machine among at most 2m + 1.** Two sets that each lack m machines share at most one. If that has both roles and is an old copy, one of the sets loses a commit or must not serve after its restart.
+  The latter is a fix, but it stops a cluster that has m machines down after a power failure. It was not tried.
+- **An old metadata server and several old witnesses.** Two sets that each lack m of n witnesses share n − 2m. A larger group tolerates more old copies, and none tolerates all.
+
 ## With all metadata servers up
 
 Commits are then unanimous, and only the generation lease needs the witnesses. Its quorum must intersect that of `recover`, which may restore a backup on other machines

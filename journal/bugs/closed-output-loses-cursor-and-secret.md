@@ -23,3 +23,5 @@ With cgo, which a plain `go install` uses if it finds a C compiler, it is a cons
 **Tests.** `TestClosedOutputLosesNoCursorPositionAndNoSecret`, `TestClosedStreamsFailAndTheNullDeviceWorks`.
 
 **Review.** A model that had not written the change ran it on amd64. With a closed output, `put` and `rm` now exit with 1 after they have taken effect, which the changelog now says.
+
+A second reviewer (a model) agrees for a plain build without cgo, since the runtime replaces the descriptors before any package starts. No entry point or constructor was tried on macOS.

@@ -21,3 +21,5 @@ Either needs an option that overrides it, and neither covers an S3 tool.
 **Test.** `TestPublishInPlaceRefusesTheFilesOfAnInterruptedPublisher`, `TestPublishInPlaceReportsADeleteJustBeforeItsCommit`.
 
 **Review.** A model that had not written the change found the refusal correct, and added a test that revision 4 is unchanged. The workload still allows an incomplete run only beside a delete by name. The report missed a [replaced file](in-place-accepts-replaced-file.md).
+
+A second reviewer (a model) agrees that no fix exists for an S3 tool, whose failed upload has the requests of a complete, smaller one. For an interrupted `publish`, a fix is possible and was not tried.

@@ -19,3 +19,5 @@ After such a second, the check finds the rollback only if the store's sync count
 | Each append carries a hash of all preceding entries. Each read confirmation and claim carries the follower's last index and hash | Complete for a leader. It changes the log, the snapshots, the batches and the clients' claims, and needs a repair of the leader's log. It is not built. |
 
 **Test.** `TestKnownIssueLeaderFromMemoryImageReusesIndex`.
+
+**Review.** A model that had not written this agrees that the leader cannot notice the rollback, and that the first three options are incomplete. The bug is not unfixable: the last option was neither tried nor refuted.

@@ -7,3 +7,5 @@ Found by a tester (a model). The value was `0`.
 **Fix.** The header is sent as text.
 
 **Test.** `TestExpiresIsCopiedAsText`. [The design](../mirror.md) has the safety argument and the cost.
+
+**Review.** A model that had not written the change mirrored five forms of `Expires` with four other content headers, also with 9 MiB. A cluster and a gateway had the same headers as the source.

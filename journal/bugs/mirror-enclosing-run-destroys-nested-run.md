@@ -7,3 +7,5 @@ Found by a tester (a model). A mirrored run was published again with changes, an
 **Fix.** No manifest is a leftover. A saved manifest in an unfinished publish therefore waits for the delay too; checking its files instead would lose a run that lacks one.
 
 **Test.** `TestEnclosingRunReplacesNoWholeNestedRun`. [The design](../mirror.md) has the safety argument and the cost.
+
+**Review.** A model that had not written the change nested a republished run two levels deep, for a cluster and a gateway. The earlier run stayed whole with `--overwrite` and `--adopt`, and was replaced after the delay.

@@ -7,3 +7,5 @@ Found by a tester (a model). `--overwrite` replaced a mutable file of a run that
 **Fix.** The guard reads them for both. A fence would also abort the mirror's own commit of that run, and is not needed. It costs one get for each directory above a batch's overwrites.
 
 **Test.** `TestOverwriteKeepsFileOfCopiedRun`. [The design](../mirror.md) has the safety argument and the cost.
+
+**Review.** A model that had not written the change mirrored a prefix two directories below the copied manifest, with `--overwrite`. Both kinds of target kept the file, and reported a conflict.

@@ -9,3 +9,5 @@ Found by a tester (a model). `recover` renamed the manifests that had lost a fil
 The same review found that a write at the recovered source replaced the only copy of a lost version. That is now a conflict.
 
 **Test.** `TestManifestOfLostFilesIsKeptAndRestored`, `TestWriteAfterRecoveryReplacesNoLostVersion`. [The design](../mirror.md) has the safety argument and the cost.
+
+**Review.** A model that had not written the change swept after a restore of all shards that had lost nested runs. The target kept them, and the failback restored them. It repeated a partial recovery only with the original script.

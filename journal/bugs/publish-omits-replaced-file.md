@@ -7,3 +7,5 @@ Found by a tester (a model). On Btrfs, a program renamed a new `status.json` int
 **Fix.** A listing counts only if its directory was unchanged, by [one rule for all scans](../stable-scans.md).
 
 **Test.** `TestManifestEqualsTheDirectoryAtOneInstant`, `TestExcludedEntriesOfALocalDirectoryMayChangeContinuously`.
+
+**Review.** A model that had not written the change moved a file between two directories of Btrfs at four rates. Three commands failed without a manifest, and one listed the file once.

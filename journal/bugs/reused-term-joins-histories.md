@@ -69,6 +69,11 @@ The leader's heartbeat can also stop the rolled-back server with `tocommit is ou
 **Failed attempt.** A replica confirmed reads only for the leader that it follows. The read still succeeded in 20 of 20 runs: a shorter log does not contradict the heartbeat's claim,
 so the replica follows that leader. A fix needs a claim in each confirmation.
 
+## Review of the three limits
+
+A model that had not written this has read them. Each follows a loss that [no rule can prevent](../witness-limits.md#old-copies-beyond-the-bound) for any number of old copies, and only concerns its detection.
+None is shown to be unfixable. The refusal of a damaged replica, the unbounded record and the claim in each confirmation were not tried.
+
 ## Withdrawn attempts
 
 Both prototypes move each new candidate to a higher term, with a made-up `MsgTimeoutNow`. Raft permits skipped terms, and no format changes.

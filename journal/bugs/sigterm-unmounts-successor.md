@@ -12,3 +12,5 @@ Found by a tester (a model).
 **Cost.** None.
 
 **Test.** `TestMount/successor` fails without the fix.
+
+**Review.** A model that had not written the change put a tmpfs in place of the mount and over it, and sent SIGINT beside a successor. Each stayed mounted. A mount that another one covers stays attached, without its process.

@@ -14,4 +14,7 @@ The fingerprint and the tracker of `--until` rely on that for much longer than o
 
 **Test.** `TestWritebackDelayFollowsTheKernelSettings`. The whole scenario needs two users and over a minute, and has no test.
 
+**Since then,** the publisher [writes back its own host's pages](publisher-lease-blocks-instrument.md), so only another host's mapping remains. Reading every file of a share again would cover each store that has reached the server.
+`TestKnownIssueMappingOnAnotherHostHidesWrite` models that host with a local mapping; no NFS was run.
+
 **Review.** A model that had not written the code found no defect. The margin of 25 s remains an assumption about a busy disk, which it did not test.

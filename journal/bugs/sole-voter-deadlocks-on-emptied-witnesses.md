@@ -37,3 +37,5 @@ The known issue's test then lost its symptom in three of three runs, and the tes
 | The witnesses are off for 10 s and return empty, and no copy has run | It is the case that cannot be distinguished, and needs `accept_emptied_witnesses`. |
 
 The first is a tolerated fault, so the variant was not kept. It could be avoided by a check that needs only a basic quorum of complete witnesses, and no new start number. That is not built.
+
+A second reviewer (a model) agrees that the two cases cannot be distinguished, and that the failed variant does not exclude the check that is not built.

@@ -18,3 +18,5 @@ A backward step of the wall clock moves the baseline, so that it hides no later 
 **Test.** `TestProposalDeadlinePassesDuringSuspension`.
 
 **Review.** A model that had not written the change checked the argument against the code, and found no flaw.
+
+`TestKnownIssuePauseOfAllClocksExtendsProposalDeadline` shows the limit on the server's check alone. No local rule can end it, for the same reason as for the lease. A confirmation by the sender would take another round trip, and was not tried.

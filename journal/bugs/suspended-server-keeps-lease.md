@@ -53,6 +53,8 @@ The fleet had 240 storage and 16 metadata servers and a round trip of about 6 ms
 and `TestFailoverUnderOpenLoopFailsNoOperation` (1.04 s against 1) failed, also with polls for commits alone. A claimed stat took two round trips instead of one, and a small get three instead of two.
 The loss of the witnesses' quorum stopped calls at once, and left applied commits with an unknown outcome.
 
+A second reviewer (a model) has read the argument and these figures. A fix exists, so the bug stays for that cost, and not because none is possible.
+
 ## Other uses of the monotonic clock, from reading the code
 
 | Use | Effect of a suspension |

@@ -13,3 +13,5 @@ Found by a tester (a model). `rsync -a` sends `CopyComplete.txt` first. The run 
 **Test.** `TestPublishUntilWaitsForACopyThatWritesTheMarkerFirst`.
 
 **Review.** A model that had not written the change found that the command could [wait for itself](until-waits-for-its-own-output.md).
+
+A second reviewer (a model) agrees with the limit: before the next write, a stalled copy equals a finished one.

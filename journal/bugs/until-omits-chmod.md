@@ -9,3 +9,5 @@ Found by a tester (a model). A `chmod 600` between the last two scans gave a run
 **Cost.** After such a change, the manifest is staged twice.
 
 **Test.** `TestPublishRecordsTheFinalModes`.
+
+**Review.** A model that had not written the change changed the modes of a file and a directory during five publishes, with and without `--until`. Each run had the final modes.

@@ -14,3 +14,6 @@ or, where directories have neither, if all files of one with two or more are gon
 **Cost.** On such a share, an instrument that deletes all its files and starts again now ends the command.
 
 **Test.** `TestPublishUntilRefusesTheNextRun`, `TestPublishUntilRefusesAShareThatHasLostAllItsFiles`, `TestPublishUntilFollowsTheRenamingOfAllItsFiles`.
+
+**Review.** A model that had not written the change renamed or recreated the directory, renamed its parent, changed a link to it and moved its content, also while the publisher was paused. All 14 commands exited with 1.
+It agrees with the limit: any rule for it must fail a run that deletes its own files, as the rejected one did.

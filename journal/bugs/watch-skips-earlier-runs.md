@@ -34,3 +34,5 @@ The sample ends at a lead of eight, so an earlier run takes eight lookups instea
 `TestWatchOfRunsReportsNoEarlierCopyWhoseVersionsOftenDiffer` shows the change. What remains has the same stored state as a published run that has lost a file.
 
 Since [the classes of manifests](run-has-seven-definitions.md), version numbers count only for an immutable manifest, which no S3 tool writes.
+
+**Review.** A model that had not written the change agrees that the listed versions leave no fix. For a watcher that may not read the files, the servers could make that comparison. That was not tried.
