@@ -56,7 +56,7 @@ func TestUpgradeRefusesOldRecoverBeforeAnyChange(t *testing.T) {
 			output := d.runWithExecutable(releasedExecutable,
 				"recover", "--config", d.getNodePath("metadata-1"), "--accept-data-loss")
 			require.NotZero(t, output.ExitCode)
-			assert.Contains(t, output.Stderr, "run recover of v0.5.0")
+			assert.Contains(t, output.Stderr, "run recover of v0.6.0")
 			d.startNodes(lostNames...)
 			require.Zero(t, d.waitUntilHealthy().UnconfirmedRecoveryShardCount)
 			require.False(t, d.fetchView().HasRecoveryAfter(0))
