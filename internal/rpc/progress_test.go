@@ -83,7 +83,8 @@ func TestQueuedCallWithReportsWaitsBesideSlowReplies(t *testing.T) {
 }
 
 func TestLateReplyHasProgressDuringItsOwnTransfer(t *testing.T) {
-	const delay, replyBytes = 32 * time.Second, 4 << 20
+	// The reply begins after a later call has overtaken it, and before progressTimeout has passed since then.
+	const delay, replyBytes = 33500 * time.Millisecond, 4 << 20
 	duration, err := callBesideSlowReplies(t, 1, func(call *Call) {
 		time.AfterFunc(delay, func() { call.ReplyPayload(nil, buffer.Get(replyBytes)) })
 	})
