@@ -61,7 +61,7 @@ while the old ones still run. So a smaller quorum for the lease is a larger one 
 The first is safe, and was not built, since it exchanges an outage after two failures for a permanent fault after one.
 
 The last makes the same exchange. Let B, C and D be left, and let B and C give a lease. If A returns and B fails, only one machine is down, and `recover` must work with A, C and D. It shares only C with that lease.
-The cluster cannot know that A is dead and not just down. A drain of A states that.
+The cluster cannot know that A is dead and not just down. A drain of A states that. A reviewer (a model) agrees.
 
 ## What the operator sees
 

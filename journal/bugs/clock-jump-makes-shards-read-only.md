@@ -35,3 +35,5 @@ The first two steps are a choice between a second commit and an outage: the shar
 That would change the rule by which fragments are deleted, for a fault that must last over 24 h by default, and lose no data as it is.
 
 `procedures/clock_jump_makes_shards_read_only` remains an expected failure.
+
+A further model agrees with the table. It shows that a caller's own IDs cannot be saved, and not that the other writes cannot.

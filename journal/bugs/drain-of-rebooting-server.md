@@ -9,3 +9,5 @@ Found by a tester (a model). With 3+1 in five zones of one machine, a drain was 
 **Cost.** Such a drain of a dead server needs `--force` until `repair_delay` has passed.
 
 **Test.** `TestCommandsThatEndTheSurvivalOfAZoneAreRefused` expected the acceptance. It now expects the refusal, and failed without the fix. The tester's script passes.
+
+**Review.** A model that had not written the change found no defect. The changed test is stricter, and a lost server can still be drained.

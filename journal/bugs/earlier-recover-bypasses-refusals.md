@@ -16,4 +16,4 @@ The only other sender is a metadata server without disks in its map, and none of
 **Limit.** That command still runs, with the bugs of its release, before revision 5, or if no upgraded server with a map answers.
 
 **Test.** `TestUpgradeEndsWithRefusalOfRevision4Survey`, which its author saw fail without the fix. On real processes, the command of v0.5.0 exited with 1 after the loss of all
-metadata servers, and of two beside storage servers of v0.5.0. This release's command then restored the run. No second model has read the change.
+metadata servers, and of two beside storage servers of v0.5.0. This release's command then restored the run. A second model has read the change, and found no defect.

@@ -52,3 +52,5 @@ A replica that is not the assigned source defers none, since nothing has compare
 **Fix.** An export starts with the deferred records. The import stores them under their keys, and the activation appends and deletes them as for a survivor. An active replica has none, so ordinary backups do not change.
 
 **Test.** `TestRestoreOfSavedCommitsLogsTheirUndecidedDelete`, which a model saw fail without the fix.
+
+**Review.** A model that had not written the last two fixes read them, and found no defect. It ran them only in the simulator.

@@ -20,3 +20,5 @@ The early eviction stops at the protected half, so a program that takes all free
 
 **Tests.** `TestEvictionOnFullDiskRefusesNoReadAndKeepsTheShares` and `TestFullDiskKeepsHalfOfTheStream`; both were seen to fail without the fix.
 On a full tmpfs, a log of 16 MiB also took 55 MiB of records without a refusal, and kept all 1,500 records of its quiet keys.
+
+**Review.** A model that had not written the change read it, and found no defect. The manual's `*.jsonl` does not match a reserve file.

@@ -11,3 +11,5 @@ Found by a tester (a model). A `get` of 100 MiB exited with 6 at 10 Mbit/s, wher
 **Cost.** One allocation for each such request, and no packet. A get on a slow link still hedges, and transfers two to three times its bytes; `download` does not. `TestKnownIssueGetOnSlowLinkFetchesRedundantFragments` shows that.
 
 **Test.** `TestSingleObjectWaitsWhileSlowLinkTransfersBytes` failed without the fix.
+
+**Review.** A model that had not written the change found no defect. The tester's get passed after 238 s.

@@ -14,3 +14,5 @@ and the third zone's maintenance was accepted. Every get then failed, although t
 **Limit.** A control leader that needs the tunnels cannot change the witnesses, or acknowledge a change that they must save: `TestKnownIssueControlLeaderWithoutLinksToWitnessesConfirmsNoChange`.
 
 **Test.** `TestLeaseIsRenewedThroughTunnels`, which a model saw fail without the fix.
+
+**Review.** A model that had not written the change agrees with the safety argument. The tester's script passed, as did the earlier ones of failed links.

@@ -60,3 +60,5 @@ They now log each such refusal with its address and key, and the error says so: 
 Any host can still cause that wait, since the keys of another genesis cannot be verified. Test: `TestStatusNamesTheHostThatBlocksTheFirstBucket`, which a model saw fail without the change.
 
 Another model has read that logging, and found no defect. The warnings are sampled, so a client cannot fill the log.
+
+A further model read the list of hosts in `status`, and found no defect.

@@ -8,4 +8,4 @@ A lead of a tester, reproduced by a reviewer (both models). With `--follow-links
 
 **Rejected.** Following such a link would store its target twice, and refuse a link to the run's root as a cycle.
 
-**Test.** `TestPublishWarnsOfLinkThatLosesItsTargetInFollowedDirectory`, which failed without the fix. No second model has read the fix.
+**Test.** `TestPublishWarnsOfLinkThatLosesItsTargetInFollowedDirectory`, which failed without the fix. A second model has read the fix, and found no defect.

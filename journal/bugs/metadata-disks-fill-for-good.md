@@ -51,7 +51,7 @@ The budget must therefore hold at every space level. And one batch of 1,024 dele
 
 The default cache's reserve for every `cache_size` was built in 8373ac5f, and reverted. It has space for deleting all of a store of up to 2 GiB at once, and the burst filled no disk in 8 of 8 runs,
 with single deletes and with batches, against 0 of 4 before. But on real processes with a `cache_size` of 4 MiB, disks of 640 MiB refused puts with about 425 MiB free, so an upgrade would stop
-the puts of such a cluster. And a server with 200 MiB still counted as full 100 s after all objects were deleted. A smaller minimum for the reserve would only raise the size of the burst that fails.
+the puts of such a cluster. And a server with 200 MiB still counted as full 100 s after all objects were deleted. A smaller minimum for the reserve would only raise the size of the burst that fails. A reviewer (a model) found nothing of that commit left in the code or the tests.
 
 `TestSpaceIsMeasuredAfterEachFlush` covers the fix, and `TestKnownIssueBurstOfDeletesFillsDisksWithSmallCache` the remainder.
 

@@ -20,4 +20,4 @@ The 3 s now apply to each HTTP request, after the time of its body at 100 KiB/s.
 | 400 files of 5 kB, 700 ms, `--delete-after` | 20 s | 54 s | 28 s |
 
 The window's start remains: 6,000 files of 5 kB took equally long on loopback, 9 and 12 s instead of 8 and 10 at 150 ms, and 50 and 53 s instead of 38 and 40 at 1,500 ms.
-The model saw `TestRequestsToDistantS3StoreGrowInNumber` fail without that change.
+The model saw `TestRequestsToDistantS3StoreGrowInNumber` fail without that change. The tester's slow link still passes, also with `--delete-after`, and with files of 500 kB at 20 Mbit/s. No second model has read that change.

@@ -13,3 +13,5 @@ But each client dials a server that is down about every 6 s, to notice its retur
 Many silent servers still delay the dial that notices another one's return. A process without processor time still starts handshakes faster than it ends them.
 
 **Test.** `TestProbesOfDownServersDelayNoOtherDial` was seen to fail without the fix.
+
+**Review.** A model that had not written the change read it, and found no defect.

@@ -9,3 +9,5 @@ Found by a tester (a model), before the release of the [reserve for puts](backgr
 **Safety.** Only the point at which background work pauses changes, and only on such disks. Segment overhead makes the reserve slightly smaller on all of them.
 
 **Tests.** `TestAcceptedDrainEndsBesideForeignFiles` and `TestAcceptedRecodingEndsBesideForeignFiles` failed without the fix. Both of the tester's scripts pass.
+
+**Review.** A model that had not written the change found no defect, and saw both scripts pass. The shards have the full map, so `stored_bytes` is never omitted there.

@@ -23,3 +23,6 @@ A server dropped all reports behind a backlog of replies, which the link's progr
 
 With a timeout of 3 s, the second test failed 31 of 450 runs. The simulated link delivers a write each second, and a check that sees a frame's end reports nothing, so a pong between two replies left a gap of 3 s.
 The tests' timeout is now 5 s, which is still below every wait that they must outlast.
+
+**Review.** A model that had not written the change found no defect in it. With the timeout of 5 s, three of four mutants failed their tests, and 600 runs of each test passed.
+The fourth, without the progress of a reply's own transfer, passed with either timeout, since no call had overtaken that reply yet. The reply is now 1.5 s later, and that mutant fails.

@@ -52,6 +52,7 @@ The fleet had 240 storage and 16 metadata servers and a round trip of about 6 ms
 **Why it was removed.** Every metadata request then queues behind saturated storage servers, and adds packets to them. `TestOverloadIsRefusedAndEndsPromptly` (216 ms against 200)
 and `TestFailoverUnderOpenLoopFailsNoOperation` (1.04 s against 1) failed, also with polls for commits alone. A claimed stat took two round trips instead of one, and a small get three instead of two.
 The loss of the witnesses' quorum stopped calls at once, and left applied commits with an unknown outcome.
+A reviewer (a model) found that the removal restores the earlier tree exactly. The fix worked, so the bug stays for these costs, and not for lack of one.
 
 A second reviewer (a model) has read the argument and these figures. A fix exists, so the bug stays for that cost, and not because none is possible.
 

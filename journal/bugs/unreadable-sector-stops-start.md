@@ -37,3 +37,5 @@ With real processes, two or three metadata servers with simultaneous read errors
 A model saw `TestUnreadableBallotStopsNoServerThatHasLeftTheWitnesses` fail without the rule for `ballot`, which came after the review.
 
 Another model has read the first reviewer's changes (89ab1064), and found no defect and no weaker test.
+
+A further model read the rule for `ballot`, and agrees with it. The outgoing members of a joint group still count as witnesses there.

@@ -6,4 +6,4 @@ Found by a tester (a model). Empty servers replaced the primary one of two racks
 
 **Fix.** The verification logs each new error, at least 10 s apart. `status` says that a server with the lease is not verified, and refers to its log. No decision changes.
 
-**Tests.** `TestVerificationLogsEachCauseOfItsFailureOnce` and `TestStatusSeparatesUnverifiedServerFromSilentWitnesses`, which failed without the fix. The tester's script passes. No second model has read the fix.
+**Tests.** `TestVerificationLogsEachCauseOfItsFailureOnce` and `TestStatusSeparatesUnverifiedServerFromSilentWitnesses`, which failed without the fix. The tester's script passes. A second model has read the fix, and found no defect.
