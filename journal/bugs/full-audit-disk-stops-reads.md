@@ -7,7 +7,7 @@ Found by the tester of audited reads, a model.
 **Cause.** The server refused the reads that it could not record, but kept leading its shards.
 
 **Fix.** A failed or blocked log of reads makes the server [degraded](../../docs/internals/formats/raft.md#degraded-servers), so it hands over its leaderships. That is only a preference, and affects no safety rule.
-The limit of a third of the servers applies, so log disks that fill together do not move every bucket's load to a few servers; the remaining ones still refuse.
+The limit of a third of the servers applies, so log disks that fill together do not move every bucket's load to a few servers; the remaining ones still refuse: `TestKnownIssueSecondServerWithFailedLogKeepsItsShards`.
 A gauge keeps the alert firing once no read reaches the server.
 
 **Cost.** One mutex acquisition every 100 ms on each server, at any cluster size.

@@ -17,3 +17,6 @@ The change of `replica_count` also lasts until no report is joint, so a maintena
 **The record of reads.** Only a metric showed that a server refused the reads of audited buckets. Its heartbeat now has that bit.
 
 Tests: `TestRecoveryThatLosesACodingChangeOverstatesNoTolerance`, `TestJointConfigurationToleratesWhatTheOutgoingVotersDo`, `TestReadsContinueWhileOneServersLogFails`.
+
+A reviewer (a model) made the logs of one and then two of three real servers unwritable. `status` named each, and `--wait` failed until their repair. With two, reads failed although the verdict was `degraded`, which is a [known issue](../../docs/known-issues.md#audit-logs-that-fail-on-several-servers).
+It only read the code of `may_omit_codings`, and did not check the joint configuration.

@@ -244,18 +244,21 @@ func TestReadsAreRefusedWhileTheirLogFails(t *testing.T) {
 	})
 }
 
+// failAuditLog is a fault hook that fills the disk of the audit log.
+func failAuditLog(_ filesystem.Operation, name string) error {
+	if strings.HasSuffix(name, ".jsonl") {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
 func TestReadsContinueWhileOneServersLogFails(t *testing.T) {
 	runWithAndWithoutTLS(t, func(f *fixture) {
 		store := f.newClient(f.user)
 		f.putKeys(store, "key")
 		f.setReadAudit(true)
 		leader := f.cluster.GetLeader(f.getShardID("key"))
-		leader.GetFileSystem().SetFaultHook(func(_ filesystem.Operation, name string) error {
-			if strings.HasSuffix(name, ".jsonl") {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
+		leader.GetFileSystem().SetFaultHook(failAuditLog)
 		defer leader.GetFileSystem().SetFaultHook(nil)
 		for range 20 {
 			ctx, cancel := context.WithTimeout(f.Context(), 5*time.Second)
