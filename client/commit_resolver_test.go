@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -401,5 +402,24 @@ func TestRetryThatHasFinishedARecordDoesNotDenyThat(t *testing.T) {
 			}
 		}
 		require.Positive(t, failureCount)
+	})
+}
+
+func TestRunUploadCachesOnlySelectedMembers(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 1 }
+	runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		for _, path := range []string{"a", "selected", "z"} {
+			i.stageLikeRelease5("run", path)
+		}
+		store, _ := i.newPublisherClient("reader")
+		upload, err := store.GetObjectClient().OpenRunUpload(f.ctx, bucket, "run/")
+		require.NoError(t, err)
+		upload.SelectMembers(func(key string) bool { return key == "run/selected" })
+		require.NoError(t, upload.LoadAllMembers(f.ctx))
+		for key, expected := range map[string]bool{"run/a": false, "run/selected": true, "run/z": false} {
+			_, isStaged := upload.GetContent(key)
+			require.Equal(t, expected, isStaged, key)
+		}
 	})
 }

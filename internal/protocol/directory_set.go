@@ -36,6 +36,10 @@ func NewDirectorySet(paths []string) *DirectorySet {
 			if int(depth) > len(levels) {
 				levels = append(levels, map[uint32]bool{})
 			}
+			if len(levels[depth-1]) > MaxDirectoryHashCount {
+				// The set omits this level and all deeper ones.
+				break
+			}
 			levels[depth-1][hash] = true
 		}
 	}

@@ -37,6 +37,8 @@ type RunUpload struct {
 	usesStageTimeout bool
 	// recordedID is that of the run upload which has accepted the latest RecordCommit, or 0.
 	recordedID uint64
+	// isSelected is nil, or the argument of SelectMembers.
+	isSelected func(key string) bool
 
 	mutex sync.Mutex
 	// ids holds the highest known ID of the run upload in each shard, or 0 if the shard is known to have none.
@@ -104,6 +106,9 @@ func (c *Client) OpenRunUpload(ctx context.Context, bucket, prefix string) (*Run
 // UseStageTimeout precedes every other use of u. The cluster then discards it after stage_timeout of idleness, unless
 // it has a commit record. It has no effect without SupportsCommitRecords.
 func (u *RunUpload) UseStageTimeout() { u.usesStageTimeout = u.client.SupportsCommitRecords() }
+
+// SelectMembers precedes every other use of u. Its listings then omit the keys that do not satisfy isSelected.
+func (u *RunUpload) SelectMembers(isSelected func(key string) bool) { u.isSelected = isSelected }
 
 // ForgetMembers empties the cache, since another process may have replaced members. LoadMembers fills it again.
 func (u *RunUpload) ForgetMembers() {

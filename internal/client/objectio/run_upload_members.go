@@ -118,6 +118,10 @@ func (l *memberListing) visitPage(page *protocol.MemberPage) {
 	defer l.mutex.Unlock()
 	l.upload.recordID(page.ShardId, page.RunUploadId)
 	for _, listed := range page.Members {
+		l.afterKeys[page.ShardId] = listed.Key
+		if (l.upload.isSelected != nil) && !l.upload.isSelected(listed.Key) {
+			continue
+		}
 		var member stagedMember
 		member.runUploadID, member.uploadID = page.RunUploadId, listed.UploadId
 		member.content.Size = int64(listed.Size)
@@ -126,7 +130,6 @@ func (l *memberListing) visitPage(page *protocol.MemberPage) {
 		if listed.IsUnrecorded || listed.AwaitsDisks {
 			l.upload.recordMemberFlags(listed)
 		}
-		l.afterKeys[page.ShardId] = listed.Key
 	}
 	if page.RunUploadId == 0 {
 		l.closedShardIDs = append(l.closedShardIDs, page.ShardId)

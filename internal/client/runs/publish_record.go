@@ -26,6 +26,9 @@ import (
 // markerMetadataName is the key of encodeMarkerID's result in the system metadata of a manifest from a commit record.
 const markerMetadataName = "cpstore-marker"
 
+// minRecordedFileBytes is below the size of any entry that has a checksum.
+const minRecordedFileBytes = 64
+
 var (
 	errRecordIncomplete = errors.New("a recorded file is neither stored nor staged")
 	errRecordUnreadable = fmt.Errorf("%w: the commit of an interrupted publish needs files on unreachable disks; "+
@@ -189,6 +192,11 @@ func (p *publication) loadRecordedPublication(
 	sizeBytes := int64(min(record.ManifestBytes, maxManifestBytes))
 	source := io.LimitReader(flate.NewReader(bytes.NewReader(record.Manifest)), sizeBytes)
 	manifest, err := decodeManifest(source, sizeBytes, nil)
+	if (err == nil) && (int64(len(manifest.Files)) > sizeBytes/minRecordedFileBytes) {
+		// A CommitResolver estimates its memory from sizeBytes.
+		err = fmt.Errorf("it has %d files in %d bytes, expected at least %d bytes for each",
+			len(manifest.Files), sizeBytes, minRecordedFileBytes)
+	}
 	if err != nil {
 		// No read of source fails for another reason.
 		return nil, fmt.Errorf("%w in the commit record: %w", objectio.ErrInvalidManifest, err)
@@ -205,6 +213,11 @@ func (p *publication) loadRecordedPublication(
 		file := &manifest.Files[index]
 		recorded.stager.findFile(file.Path).entry = newTrackedEntry(file)
 	}
+	// The size of record does not bound the number of other members.
+	keyPrefix := joinKey(p.prefix, "")
+	upload.SelectMembers(func(key string) bool {
+		return recorded.stager.findFile(strings.TrimPrefix(key, keyPrefix)) != nil
+	})
 	return recorded, nil
 }
 
