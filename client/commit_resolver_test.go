@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
@@ -362,12 +362,7 @@ func TestRetryUploadsTheRecordedFilesOfReplacedDisks(t *testing.T) {
 	runInConfiguredCluster(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
 		i := f.newInterruptionTest("sequencer", readCreateGrant)
 		p := i.killAfterFirstCommitOf(generateStripedRun())
-		for _, node := range f.ListNodes(config.RoleStorage)[:3] {
-			node.Kill()
-			node.ReplaceDisk(filesystem.NewMemory())
-			require.NoError(t, node.Start())
-		}
-		time.Sleep(time.Minute)
+		f.replaceStorageDisks()
 		store, _ := i.newPublisherClient("retry")
 		_, err := store.Publish(f.ctx, p.directory, i.bucket, p.prefix, i.options)
 		require.NoError(t, err)
@@ -421,5 +416,58 @@ func TestRunUploadCachesOnlySelectedMembers(t *testing.T) {
 			_, isStaged := upload.GetContent(key)
 			require.Equal(t, expected, isStaged, key)
 		}
+	})
+}
+
+// An operator gives up a destroyed disk by draining it, after which it no longer counts as replaced.
+func TestRetryUploadsTheRecordedFilesOfDrainedDisks(t *testing.T) {
+	runInConfiguredCluster(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		p := i.killAfterFirstCommitOf(generateStripedRun())
+		f.replaceStorageDisks()
+		view, err := f.store.GetObjectClient().RefreshView(f.ctx)
+		require.NoError(t, err)
+		for diskID := range view.FindUnreadableDisks() {
+			require.NoError(t, admin.DrainDisk(f.ctx, f.NewRouter("admin"), diskID))
+		}
+		time.Sleep(interruptionStageTimeout)
+		store, _ := i.newPublisherClient("retry")
+		_, err = store.Publish(f.ctx, p.directory, i.bucket, p.prefix, i.options)
+		require.NoError(t, err)
+		i.requireStoredRun(p.prefix, p.files)
+	})
+}
+
+func TestRetryWaitsForNoDisksWhileNoRecordedFileIsVisible(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		useLongStageTimeout(options)
+		options.StorageCount = 12
+	}
+	runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+		i := f.newInterruptionTest("sequencer", readCreateGrant)
+		p := i.killBeforeCommits(generateStripedRun())
+		for _, node := range f.ListNodes(config.RoleStorage)[:3] {
+			node.Kill()
+			time.Sleep(time.Minute) // The witnesses move to other servers.
+		}
+		store, _ := i.newPublisherClient("retry")
+		_, err := store.Publish(f.ctx, p.directory, i.bucket, p.prefix, i.options)
+		require.NoError(t, err)
+		i.requireStoredRun(p.prefix, p.files)
+	})
+}
+
+// Resolve would report such a write as aborted, although the cluster then publishes the run.
+func TestPublishThatTheClusterMayFinishReportsNoWriteID(t *testing.T) {
+	runInConfiguredCluster(t, useLongStageTimeout, func(t *testing.T, f *fixture) {
+		p := f.startPublisherThatLosesItsCommit(t.TempDir(), false)
+		p.cancel()
+		p.done.Wait()
+		require.ErrorIs(t, p.err, client.ErrOutcomeUnknown)
+		failure, _ := errors.AsType[*client.Error](p.err)
+		require.Zero(t, failure.WriteID)
+		time.Sleep(10 * time.Minute)
+		_, err := f.store.Stat(f.ctx, bucket, "run/manifest.json")
+		require.NoError(t, err)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -426,6 +427,12 @@ func (f *fixture) startDisconnectedPublisher(directory string, isCommitted bool)
 }
 
 func TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit(t *testing.T) {
+	// With a commit record, the outcome is unknown in any case, and has no write ID.
+	useRevision4 := func(options *simcluster.Options) {
+		options.ConfigureEnvironment = func(_ string, environment *node.Environment) {
+			environment.Revision = protocol.Revision4
+		}
+	}
 	// The retry would otherwise confirm the state that it has verified.
 	loseVerifiedFile := func(f *fixture, directory string) {
 		writeAt(f.t, filepath.Join(directory, "reads"), 0, 200)
@@ -444,7 +451,7 @@ func TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInCluster(t, func(t *testing.T, f *fixture) {
+			runInConfiguredCluster(t, useRevision4, func(t *testing.T, f *fixture) {
 				directory := t.TempDir()
 				p := f.startPublisherThatLosesItsCommit(directory, true)
 				endPublisher(f, p, directory)

@@ -56,9 +56,9 @@ func (u *manyPartUpload) requireReadableObject() {
 	require.True(u.t, bytes.Equal(slices.Concat(u.contents...), content.Bytes()))
 }
 
-// replaceStorageDisks empties the first serverCount storage servers at once.
-func (f *fixture) replaceStorageDisks(serverCount int) {
-	nodes := f.listStorageNodes()[:serverCount]
+// replaceStorageDisks empties the first m + 1 storage servers at once.
+func (f *fixture) replaceStorageDisks() {
+	nodes := f.listStorageNodes()[:3]
 	// All stop first: repair could otherwise rebuild the first disk's fragments before the last disk is emptied.
 	for _, node := range nodes {
 		node.Kill()
@@ -73,7 +73,7 @@ func (f *fixture) replaceStorageDisks(serverCount int) {
 func TestCompletionDiscardsLostPartsAndAcceptsTheirReplacements(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		upload := f.stageManyParts()
-		f.replaceStorageDisks(3)
+		f.replaceStorageDisks()
 		require.ErrorIs(t, upload.completeUpload(), client.ErrInvalidPart)
 		_, err := f.store.Stat(f.ctx, bucket, "key")
 		require.ErrorIs(t, err, client.ErrNotFound)
@@ -153,7 +153,7 @@ func TestRepeatedCompletionKeepsItsOutcomeAfterALoss(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		upload := f.stageManyParts()
 		require.NoError(t, upload.completeUpload())
-		f.replaceStorageDisks(3)
+		f.replaceStorageDisks()
 		require.NoError(t, upload.completeUpload())
 	})
 }

@@ -46,6 +46,7 @@ With the defaults a commit is finished within 6 minutes, and members are aborted
 - **A recovery** closes the run uploads of its shards, which removes the record or leaves it incomplete, and voids the intents of earlier maps.
 - **Below revision 5** no record exists, and no shard is prepared.
 - **A record is untrusted input.** A server decodes at most 128 MiB of records and manifests at a time, by their declared sizes, and opens no local file.
+  It refuses more files than that size permits, and keeps no member that the record [does not list](bugs/commit-record-exceeds-its-budget.md).
 - **The publisher may still run.** Its next try finds a manifest with the files that it has verified, and succeeds without its directory. A restarted `--until` finds its marker in the manifest's metadata.
   If the run was removed in between, it publishes the run again, as after a lost reply.
 
@@ -81,3 +82,6 @@ A record above 128 MiB needs a publisher within `multipart_timeout`. Another acc
 A reviewer (a model) has read this without the resolver, and found that [a removed commit could be published later](bugs/removed-commit-is-published-later.md).
 A second one killed publishers of v0.5.0 and v0.6.0 during their commits before, in and after a rolling upgrade: with a create grant, in a write-once bucket and with `--until`.
 In all 27 cases a repetition, by the other release or by v0.6.0, published the whole run.
+
+A third one read the resolver, and ran it with real processes: paused publishers, `rm --recursive` of both releases, aborts, a revoked key, a deleted bucket, killed servers, `recover` and 500,000 files.
+It found [a misleading write ID](bugs/resolve-denies-finished-commit.md), [an endless wait](bugs/record-waits-for-drained-disks.md) and [memory beyond the budget](bugs/commit-record-exceeds-its-budget.md). No second model has read those fixes.

@@ -100,7 +100,8 @@ func (s *Server) handleListMembers(
 func findUnreadableDisks(view *clustermap.View) shard.UnreadableDisks {
 	disks := shard.UnreadableDisks{All: view.FindUnreadableDisks(), Replaced: map[protocol.DiskID]bool{}}
 	for diskID := range disks.All {
-		if view.IsDiskGone(diskID, false) {
+		// An operator gives up a destroyed disk by draining it, which clears is_replaced.
+		if view.IsDiskGone(diskID, false) || (view.GetDiskState(view.Disk(diskID)) == protocol.State_STATE_DRAINING) {
 			disks.Replaced[diskID] = true
 		}
 	}

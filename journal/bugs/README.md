@@ -136,6 +136,9 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A killed commit kept its space, and then blocked a write-once prefix](killed-commit-needed-its-publisher.md)
 - [In an outage of storage servers, a retry refused or discarded a commit record](outage-discards-commit-record.md)
 - [A retry committed the manifest, and then exited with 6](retry-denies-finished-commit.md)
+- [`resolve` reported an abort, and the cluster then published the run](resolve-denies-finished-commit.md)
+- [A publisher waited for drained disks without end](record-waits-for-drained-disks.md)
+- [A commit record could take more of a server's memory than its size allowed](commit-record-exceeds-its-budget.md)
 - [A killed commit that was removed was published later](removed-commit-is-published-later.md)
 - [A publish that had failed for certain was finished by the next one](failed-publish-is-finished-later.md)
 - [A killed `publish` with a create grant kept its space for a day](killed-publish-keeps-space.md)

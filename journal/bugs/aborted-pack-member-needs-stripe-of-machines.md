@@ -13,3 +13,5 @@ Found by a reviewer (a model). With 4+2 on six machines and one of them down, no
 **Why the rest is open.** If 3+2 of the live bytes is larger than the 4+2 stripe, no coding with two parity fragments on five machines frees anything, and less parity would weaken saved files. That space returns when the outage ends.
 
 **Test.** `TestAbortedFileOfPackIsReclaimedWithTooFewMachines`, whose long outage I saw fail without the fix. `TestKnownIssueAbortedFileOfPackWaitsForAStripeOfMachines` shows the rest.
+
+**Review.** A model that had not written the fix has read it, and found no defect. With real processes, the runs stayed readable during the rewrites, with two servers down, after the restore of an earlier backup, and after a repair.

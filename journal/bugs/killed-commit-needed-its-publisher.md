@@ -17,3 +17,5 @@ A revoked key's commit is discarded on purpose. Another key then completes the p
 **Test.** `TestKilledPublishIsPublishedOrAbortedWithoutARetry` kills a publisher before each request in turn. `TestAbortKeepsTheBegunCommitOfAWriteOnceBucket`, `TestEndedCommitIsNotFinishedAndReturnsItsSpace`,
 `TestIdleCommitOutlastsAnOutage`, `TestResolverCommitsNoManifestAfterARemoval`, `TestPublishUntilConfirmsItsVerifiedStateAfterAChange` and `TestMalformedCommitRecordIsDiscarded` cover the other rules.
 I saw the first four fail without the resolver. With real processes and SIGKILL, both a plain publish and one with `--until` were finished, and the audit log named their access key; the previous build left both unpublished.
+
+**Review.** A model that had not written the fix has read it, and found [three defects](../commit-records.md#limits), which are fixed.

@@ -9,3 +9,5 @@ Found by a tester (a model), before the release of [commit records](../commit-re
 **Signals.** The command line replaced that unknown outcome by the exit code 130 unless a write was in flight. That denied a commit which the cluster then finished, so it now exits with 5.
 
 **Test.** `TestRetryThatHasFinishedARecordDoesNotDenyThat` interrupts the retry before each request in turn. `TestInterruptedPublishDeniesNoCommitThatTheClusterFinishes` covers the signal. I saw both fail without their fixes.
+
+**Review.** A model that had not written the fix has read it, and found that the unknown outcome could [name a write](resolve-denies-finished-commit.md).

@@ -6,7 +6,7 @@ The command line resolves its abandoned writes before it exits, so the wrong err
 
 **Cause.** The call returned the error of its last try. The fault workload had been written to accept that: it counted `ErrUnavailable` with `Until` as an unknown outcome.
 
-**Fix.** The call remembers an unanswered write of the manifest, and resolves it before the next try. Unless that shows that it had no effect, any later failure is an `ErrOutcomeUnknown` with its write ID.
+**Fix.** The call remembers an unanswered write of the manifest, and resolves it before the next try. Unless that shows that it had no effect, any later failure is an `ErrOutcomeUnknown` with its write ID, [unless the call has a commit record](resolve-denies-finished-commit.md).
 The workload now treats `ErrUnavailable` as a refusal for every publish.
 
 **Rejected.** Remembering every unknown outcome: one lost reply for a file would hide the cause of a failure hours later.

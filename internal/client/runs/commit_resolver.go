@@ -218,10 +218,10 @@ func (p *publication) checkRecordedState(ctx context.Context, uploads []*protoco
 	if err == nil {
 		err = p.loadRecordedMembers(ctx, uploads)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = p.checkRecordedFiles(ctx)
 	}
-	return p.checkRecordedFiles(ctx)
+	return err
 }
 
 // commitRecordedState follows checkRecordedState.

@@ -32,7 +32,7 @@ const minRecordedFileBytes = 64
 var (
 	errRecordIncomplete = errors.New("a recorded file is neither stored nor staged")
 	errRecordUnreadable = fmt.Errorf("%w: the commit of an interrupted publish needs files on unreachable disks; "+
-		"start their servers, or remove the prefix", objectio.ErrUnavailable)
+		"start their servers, drain destroyed disks, or remove the prefix", objectio.ErrUnavailable)
 )
 
 // incompleteRecord describes a commit record that finishRecordedCommit could not finish.
@@ -62,12 +62,13 @@ func (p *publication) recordCommit(ctx context.Context, intent objectio.Conditio
 }
 
 // explainRecordedFailure converts callErr to ErrOutcomeUnknown if a commit record that the call has sent or resumed
-// may be, or has been, finished. It does not wrap callErr then, whose sentinel means that nothing was committed.
+// may be, or has been, finished. It does not wrap callErr then, whose sentinel may mean that nothing was committed,
+// and whose write ID may resolve as aborted although another process commits that key.
 func (p *publication) explainRecordedFailure(ctx context.Context, callErr error, isAborted bool) error {
 	isRefused := errors.Is(callErr, objectio.ErrPreconditionFailed)
 	switch {
-	case (callErr == nil) || errors.Is(callErr, objectio.ErrOutcomeUnknown):
-		return callErr
+	case callErr == nil:
+		return nil
 	case !p.hasSentCommitRecord && (!p.hasResumedRecord || isRefused):
 		return callErr
 	case isRefused && (isAborted || p.hasFinishedRecord):
@@ -112,8 +113,9 @@ func (p *publication) finishRecordedCommit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = recorded.checkRecordedFiles(ctx)
-	if errors.Is(err, errRecordIncomplete) {
+	hasStoredFile, err := recorded.checkRecordedFiles(ctx)
+	// Until a file is visible, the prefix accepts any directory, so no publisher needs to wait for the disks.
+	if errors.Is(err, errRecordIncomplete) || (errors.Is(err, errRecordUnreadable) && !hasStoredFile) {
 		return nil
 	}
 	if err != nil {
@@ -243,11 +245,12 @@ func (p *publication) loadRecordedMembers(ctx context.Context, uploads []*protoc
 // checkRecordedFiles fails with errRecordIncomplete if a file is neither stored nor, under an absent key, a member,
 // and otherwise with errRecordUnreadable if such a member awaits its disks. It follows loadRecordedMembers, so it finds
 // a file that another process commits meanwhile.
-func (p *publication) checkRecordedFiles(ctx context.Context) error {
-	var awaitsDisks atomic.Bool
+func (p *publication) checkRecordedFiles(ctx context.Context) (hasStoredFile bool, _ error) {
+	var awaitsDisks, isAnyStored atomic.Bool
 	isIncomplete, err := p.findKeyState(ctx, false, func(file *ManifestFile, state objectio.KeyState) bool {
 		switch {
 		case state.Info.Version != 0:
+			isAnyStored.Store(true)
 			return MatchFile(state.Info, *file) == FileDiffers
 		case p.stager.upload.AwaitsDisks(p.stager.getKey(*file)):
 			awaitsDisks.Store(true)
@@ -257,11 +260,11 @@ func (p *publication) checkRecordedFiles(ctx context.Context) error {
 	})
 	switch {
 	case isIncomplete:
-		return errRecordIncomplete
+		err = errRecordIncomplete
 	case (err == nil) && awaitsDisks.Load():
-		return errRecordUnreadable
+		err = errRecordUnreadable
 	}
-	return err
+	return isAnyStored.Load(), err
 }
 
 // computeMarkerID returns CommitRecordContent.marker_id. The marker of another run has other times.

@@ -12,7 +12,7 @@ const maxSummarizedRows = 4096
 
 // UnreadableDisks holds the disks that cannot supply their fragments.
 type UnreadableDisks struct {
-	// All includes Replaced, whose fragments never return.
+	// All includes Replaced, whose fragments never return, or were given up by a drain.
 	All, Replaced map[protocol.DiskID]bool
 }
 
