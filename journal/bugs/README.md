@@ -658,6 +658,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A changed copy in an S3 store counted as mirrored](mirror-accepts-changed-s3-copy.md)
 - [A failback restored deleted objects](mirror-failback-restores-deleted-object.md)
 - [A restart reset the lag](mirror-restart-resets-lag.md)
+- [A paused mirror wrote a deleted key again after a recovery of its target](mirror-revives-key-after-target-recovery.md)
 - [The lag omitted an unread backlog](mirror-lag-omits-backlog.md)
 - [A mirror to an S3 store dropped `Expires`](mirror-drops-expires-header.md)
 - [Another program's `manifest.json` blocked a run](mirror-foreign-manifest-blocks-run.md)

@@ -9,3 +9,4 @@ A tester (a model) sent DeleteObjects with only a write grant. It got 403 for th
 **Test.** `TestDeleteObjectsOfSeveralVersionsNeedsNoReadGrant`.
 
 **Review.** A model that had not written the change read it, and found no defect.
+A second one mixed versions and a delete marker with keys outside the grant, on real processes. Only those keys got `AccessDenied`, and they kept their versions.

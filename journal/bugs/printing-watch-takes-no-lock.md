@@ -9,3 +9,4 @@ A tester (a model) started a trigger while an older, printing watch still used i
 **Test.** `TestPrintingWatchExcludesOtherWatchesFromItsCursor`.
 
 **Review.** A model that had not written the change read it. A printing watch now also fails on a file system that refuses `flock`, as a trigger does; it did not run that.
+A second one named a running watch's cursor by its absolute path and through two links. Each trigger was refused, and a watch started after the first was killed.

@@ -12,3 +12,4 @@ Testers (models) found four faults of `watch --webhook`.
 **Tests.** `TestWebhookSendsHostAndOmitsComments` and `TestWebhookOpensAConnectionForEachTry`.
 
 **Review.** A model that had not written the change read it, and found no defect.
+A second one ran five header files on real processes. `Host` arrived in any letter case and with a port, and an empty, repeated or invalid one was refused.
