@@ -120,7 +120,8 @@ func readRandomSequence(t *testing.T, reader *client.Reader, data []byte) {
 }
 
 func TestFailedReadAheadIsRepeated(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	// Through a tunnel, the read-ahead would succeed.
+	runInConfiguredCluster(t, simcluster.RefuseTunnels, func(t *testing.T, f *fixture) {
 		data := testutil.GenerateBytes(8 << 20)
 		f.putData("key", data)
 		reader := f.openObject("key", client.GetOptions{})
@@ -132,9 +133,13 @@ func TestFailedReadAheadIsRepeated(t *testing.T) {
 			f.Network.Block("client", node.Config.Name)
 		}
 		// These bytes have arrived, and their read starts a read-ahead that times out.
-		assertReadAt(t, reader, data, 2<<20+1, 1<<20-2)
-		assertReadAt(t, reader, data, 3<<20-1, 1)
-		time.Sleep(3 * client.DefaultTimeout)
+		const byteCount = 90
+		assertReadAt(t, reader, data, 2<<20+1, 1<<20-1-byteCount)
+		// An idle sequence would end, and discard its read-ahead.
+		for offset := 3<<20 - byteCount; offset < 3<<20; offset++ {
+			assertReadAt(t, reader, data, offset, 1)
+			time.Sleep(3 * client.DefaultTimeout / byteCount)
+		}
 		f.Network.Heal()
 		assertReadAt(t, reader, data, 3<<20, 5<<20)
 	})

@@ -56,3 +56,10 @@ In each, a tunnel had bypassed the test's fault on one link, and the answer was 
 | `TestServerWithoutGenerationLeaseLeadsNoShard`, `TestRecoveryRefusesWhileOneOfAllSilentVotersHasTheLease`, `TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration` | pass, but after that change no longer have their server without a lease |
 
 `TestWritesContinueWhileTheLeaderReceivesNoStorageHeartbeats` would have passed without a handover, since the heartbeats arrive through a tunnel. It keeps its tunnels, and now requires another leader.
+
+## Tests that had stopped detecting their mutants
+
+| Test | Why the mutant passed | Now |
+|---|---|---|
+| `TestFailedReadAheadIsRepeated` | An idle sequence ends after 30 s and discards its read-ahead. A tunnel would bypass the fault too | It keeps reading, without tunnels |
+| `TestZoneMayFailJustAsAnotherReturns` | The mutant's witnesses survive the loss of the one zone that the test stopped | It stops each of the two other zones |

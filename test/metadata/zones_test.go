@@ -291,17 +291,21 @@ func TestCorrectedZoneSurvivesItsLoss(t *testing.T) {
 
 // If all witnesses left a zone that is down, each of the two others would be indispensable.
 func TestZoneMayFailJustAsAnotherReturns(t *testing.T) {
-	runSimulation(t, useThreeZones, func(_ *testing.T, f *fixture) {
-		f.putFullStripes("key-", 5)
-		f.waitForHealthyStatus()
-		returning := f.listZoneServers("zone-1")[2:]
-		powerOffNodes(returning)
-		time.Sleep(time.Minute)
-		powerOffNodes(f.listZoneServers("zone-2")[2:])
-		f.startNodes(returning...)
-		time.Sleep(time.Minute)
-		f.requireContents()
-	})
+	for _, failingZone := range []string{"zone-0", "zone-2"} {
+		t.Run(failingZone, func(t *testing.T) {
+			runSimulation(t, useThreeZones, func(_ *testing.T, f *fixture) {
+				f.putFullStripes("key-", 5)
+				f.waitForHealthyStatus()
+				returning := f.listZoneServers("zone-1")[2:]
+				powerOffNodes(returning)
+				time.Sleep(time.Minute)
+				powerOffNodes(f.listZoneServers(failingZone)[2:])
+				f.startNodes(returning...)
+				time.Sleep(time.Minute)
+				f.requireContents()
+			})
+		})
+	}
 }
 
 func TestChangesThatEndTheZoneRuleAreRefused(t *testing.T) {
