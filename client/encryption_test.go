@@ -125,6 +125,7 @@ func TestUploadSpansTheChangeOfObjectLayout(t *testing.T) {
 		require.NoError(t, err)
 		parts := []client.PartInfo{f.stagePartOf("key", upload.UploadID, 1, before)}
 		f.raiseObjectLayout()
+		require.NoError(t, admin.WaitForObjectLayout(f.ctx, f.NewRouter("operator")))
 		f.store = f.newClient("later")
 		parts = append(parts, f.stagePartOf("key", upload.UploadID, 2, after))
 		_, err = f.store.CompleteUpload(f.ctx, bucket, "key", upload.UploadID, parts, client.CompleteOptions{})
@@ -198,6 +199,7 @@ func TestReaderWithoutSpansIsRefusedOnlyForEncryptedBytes(t *testing.T) {
 		data := testutil.GenerateBytes(smallSize)
 		f.putData("plaintext", data)
 		f.raiseObjectLayout()
+		require.NoError(t, admin.WaitForObjectLayout(f.ctx, f.NewRouter("operator")))
 		f.store = f.newClient("later")
 		version := f.putData("encrypted", data).Version
 

@@ -33,5 +33,6 @@ still serve clients, and otherwise exits with 5 and names it. Other settings mus
 **Limit.** A writer of v0.5.0 or v0.4.0 does not declare its plaintext. With an old map it can still stage a stripe, which no shard commits.
 
 **Tests.** `TestNoPlaintextIsStagedAfterTheWaitForTheObjectLayout`, `TestOnlyTheObjectLayoutWaitsForASilentNode`.
+Two tests that require a new client to encrypt now wait like the command. Without that, `TestUploadSpansTheChangeOfObjectLayout` failed 3 of 778 runs.
 
 **Review.** A model that had not written the change saw both tests fail without the wait, and found no flaw. They pass without the immediate save of the map.
