@@ -609,6 +609,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A cancelled `GetFile` or `PutFile` opened its FIFO later](cancelled-call-opens-fifo.md)
 - [`Client.Close` left a `PutCommand` running, and hid an unknown outcome](close-leaves-calls-running.md)
 - [A get's deadline hid `ErrUnreadable`](deadline-hides-unreadable.md)
+- [A put panicked in Go's FIPS-only mode](put-panics-in-fips-only-mode.md)
 - [`GetTo` panicked if its writer returned -1](get-panics-on-invalid-count.md)
 - [A listing ignored the first signal while its pipe was full](ls-ignores-signal-at-full-pipe.md)
 - [Pebble panicked after a failed manifest write](manifest-write-panic.md)

@@ -5,6 +5,7 @@ package objectio
 import (
 	"cmp"
 	"context"
+	"crypto/fips140"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -97,6 +98,12 @@ func WithRouter(router *routing.Router) Option {
 
 // New returns a client. It connects on first use.
 func New(config Config, options ...Option) (*Client, error) {
+	if fips140.Enforced() {
+		// In that mode, the encryption of a span and each MD5 sum would panic.
+		err := fmt.Errorf("%w: GODEBUG=fips140=only forbids MD5 and AES-GCM with derived nonces; use fips140=on",
+			ErrInvalidArgument)
+		return nil, &Error{Operation: "create client", Err: err}
+	}
 	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), logger: slog.New(slog.DiscardHandler)}
 	c.memory.setLimit(DefaultMemoryLimit)
 	c.limiter.MaxQueueDelay = DefaultMaxQueueDelay

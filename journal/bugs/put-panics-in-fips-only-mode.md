@@ -1,0 +1,13 @@
+# A put panicked in Go's FIPS-only mode
+
+Found by a reviewer (a model). With `GODEBUG=fips140=only`, an encrypted put panicked.
+
+**Cause.** That mode refuses AES-GCM with the caller's nonces, and `EncryptSpan` treats the cipher's creation as infallible. It also refuses MD5, which ETags need.
+
+**Fix.** `objectio.New`, through which every client, gateway and metadata server passes, returns `ErrInvalidArgument` in that mode.
+
+**Cost.** A program that used neither algorithm also stops working in that mode.
+
+**Rejected.** `fips140.WithoutEnforcement` would use the algorithms that the user has forbidden.
+
+**Test.** `TestNewRefusesFIPSOnlyMode`, which failed without the fix.
