@@ -101,3 +101,22 @@ func TestKnownIssueRetryAfterRetentionCommitsAgain(t *testing.T) {
 		testutil.RequireKnownIssue(f.T, isReplaced, "a retry after write_id_retention replaced a later put")
 	})
 }
+
+// The try without an invocation ID substitutes for one through a gateway of v0.5.0, which ignores that ID here.
+func TestKnownIssueCompletionThroughTwoReleasesIsRefusedAndCommits(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		part := []byte("part")
+		f.put("/runs/key", nil)
+		upload := f.stageUpload("/runs/key", [][]byte{part})
+		completeUpload := func(headers ...string) reply {
+			return f.send("POST "+upload, formatCompletion(part), append(headers, "If-None-Match: *")...)
+		}
+		completeUpload(invocationHeader + "first").requireStatus(http.StatusPreconditionFailed)
+		f.deletePath("/runs/key")
+		isRefused := completeUpload().status == http.StatusPreconditionFailed
+		f.requireAbsent("/runs/key")
+		completeUpload(invocationHeader + "second").requireOK()
+		f.requireContent("/runs/key", part)
+		testutil.RequireKnownIssue(f.T, isRefused, "one try of a completion got 412, and its delayed try committed")
+	})
+}

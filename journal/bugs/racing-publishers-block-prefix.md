@@ -9,7 +9,7 @@ Another source waits until the intent is committed or aborted. The holder looks 
 
 **Safety.** The claim only refuses an `OpenIntent`. Every commit has the conditions that it had before.
 
-**Limits.** Both can still fail if the holder is paused for `stage_timeout`, if an `rm --recursive` aborts its intent, or if two machines have the same name, path, and [device and inode numbers](same-path-publishers-block-prefix.md).
+**Limits.** Both can still fail if the holder is paused for `stage_timeout`, if an `rm --recursive` aborts its intent, or, before the later design below, if two machines had the same name, path, and [device and inode numbers](same-path-publishers-block-prefix.md).
 Other buckets have no claim: there, the advised deletes free the prefix.
 
 **Cost.** In a write-once bucket, one more lookup per file. After an interrupted publish, one from another host or path waits for up to `stage_timeout`.

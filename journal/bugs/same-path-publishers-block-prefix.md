@@ -11,6 +11,6 @@ Both exited with 4, as did every repetition.
 
 **Cost.** If the directory was recreated, or its device number has changed with a new mount, a repeated publish waits for up to `stage_timeout`.
 
-**Limits.** Cloned machines with equal names, paths and numbers still share a claim. On Windows, the hash has no such numbers.
+**Limits.** Cloned machines with equal names, paths and numbers still shared a claim. [A later design](../publish-claims.md) replaced this hash with one of the files' states, which separates them.
 
 **Test.** `TestPublishersOfDifferentDirectoriesAtOnePathShareNoClaim` fails without the fix.

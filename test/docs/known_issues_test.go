@@ -27,7 +27,9 @@ var (
 	scenarioPattern    = regexp.MustCompile(`(?m)^\w+/\w+`)
 	knownRecipePattern = regexp.MustCompile(`(?m)^test-known:.*\n(?:\t.*\n)*`)
 	testsLinePattern   = regexp.MustCompile(`(?m)^- \*\*Tests:\*\*.*`)
-	codeSpanPattern    = regexp.MustCompile("`([^`]+)`")
+	// noTestsPattern matches the field of an entry that states why it has no test.
+	noTestsPattern  = regexp.MustCompile(`(?m)^- \*\*Tests:\*\* None\. \w`)
+	codeSpanPattern = regexp.MustCompile("`([^`]+)`")
 	// strayItemPattern matches a list item that is no field of an entry.
 	strayItemPattern = regexp.MustCompile(`(?m)^- [^*].*`)
 )
@@ -70,7 +72,7 @@ func parseKnownIssues(page string) (testNames, problems []string) {
 			}
 		}
 		matches := codeSpanPattern.FindAllStringSubmatch(testsLinePattern.FindString(entry), -1)
-		if len(matches) == 0 {
+		if (len(matches) == 0) && !noTestsPattern.MatchString(entry) {
 			problems = append(problems, fmt.Sprintf("entry %q names no test", title))
 		}
 		for _, match := range matches {
@@ -116,6 +118,8 @@ func TestComparisonOfKnownIssuesFindsEachDifference(t *testing.T) {
 	const fields = "- **Condition:** c\n- **Effect:** e\n- **Remedy:** r\n"
 	page := "# Title\n\n- A bare item\n" +
 		"\n### Listed\n\n" + fields + "- **Tests:** `TestKnownIssueListed`, `s3/listed`, `s3/absent`\n" +
+		"\n### Reasoned\n\n" + fields + "- **Tests:** None. It is reasoned.\n" +
+		"\n### Unexplained\n\n" + fields + "- **Tests:** None.\n" +
 		"\n### Untested\n\n" + fields
 	files := fstest.MapFS{
 		knownIssuesPath: {Data: []byte(page)},
@@ -126,6 +130,7 @@ func TestComparisonOfKnownIssuesFindsEachDifference(t *testing.T) {
 	}
 	require.Equal(t, []string{
 		`"- A bare item" is no field of an entry`,
+		`entry "Unexplained" names no test`,
 		`entry "Untested" lacks the field Tests`,
 		`entry "Untested" names no test`,
 		"s3/absent is listed, but is no expected-failure test",

@@ -1,6 +1,6 @@
 //go:build known
 
-// Package known has a test that is expected to fail for each open bug in docs/known-issues.md.
+// Package known has a test that is expected to fail for each reproducible bug in docs/known-issues.md.
 //
 // Each is a scenario on real processes, testdata/AREA/NAME.py, and is listed in testdata/scenarios.txt. It asserts the
 // right behaviour, and exits with 0 if that holds, with 1 if the bug shows, and otherwise if the scenario broke.

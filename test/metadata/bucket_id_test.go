@@ -22,7 +22,7 @@ func configureRepeatedBucketID(options *simcluster.Options) {
 	options.Settings.ShardCount = 12
 }
 
-// advanceMapEpoch adds more epochs than the restarts of repeatBucketID do.
+// advanceMapEpoch adds more epochs than the restarts of createBucketWithLostID do.
 func (f *fixture) advanceMapEpoch() {
 	router := f.NewRouter("administrator")
 	defer router.Close()
@@ -34,11 +34,12 @@ func (f *fixture) advanceMapEpoch() {
 	}
 }
 
-// repeatBucketID fills the bucket "private", rolls back the control group's servers and the storage servers, and
-// creates "public". The other metadata servers stay intact. It returns the result of a stat of each key in "public".
+const lostBucketObjectCount = 24
+
+// createBucketWithLostID fills the bucket "private", rolls back the control group's servers and the storage servers,
+// and creates the bucket newName with the returned client. The other metadata servers stay intact.
 // isSecondMapLater selects the history with the higher epochs, and so the name in the maps of the intact servers.
-func (f *fixture) repeatBucketID(isSecondMapLater bool) (errs []error) {
-	const objectCount = 24
+func (f *fixture) createBucketWithLostID(newName string, isSecondMapLater bool) *client.Client {
 	time.Sleep(30 * time.Second)
 	view := f.refreshView()
 	copiedNodes := f.ListNodes(config.RoleStorage)
@@ -50,7 +51,7 @@ func (f *fixture) repeatBucketID(isSecondMapLater bool) (errs []error) {
 	})
 	rollBack := f.prepareRollback(copiedNodes...)
 	require.NoError(f.t, f.store.CreateBucket(f.t.Context(), "private", client.BucketOptions{}))
-	for index := range objectCount {
+	for index := range lostBucketObjectCount {
 		source := strings.NewReader("private content")
 		_, err := f.store.Put(f.t.Context(), "private", fmt.Sprint("key-", index), source, client.PutOptions{})
 		require.NoError(f.t, err)
@@ -65,10 +66,16 @@ func (f *fixture) repeatBucketID(isSecondMapLater bool) (errs []error) {
 		f.advanceMapEpoch()
 	}
 	store := f.NewClient("later")
-	require.NoError(f.t, store.CreateBucket(f.newContext(time.Minute), "public", client.BucketOptions{}))
+	require.NoError(f.t, store.CreateBucket(f.newContext(time.Minute), newName, client.BucketOptions{}))
 	f.startNodes(intactNodes...)
 	time.Sleep(30 * time.Second)
-	for index := range objectCount {
+	return store
+}
+
+// repeatBucketID gives the lost bucket's ID to "public", and returns the result of a stat of each lost key there.
+func (f *fixture) repeatBucketID(isSecondMapLater bool) (errs []error) {
+	store := f.createBucketWithLostID("public", isSecondMapLater)
+	for index := range lostBucketObjectCount {
 		_, err := store.Stat(f.newContext(2*time.Second), "public", fmt.Sprint("key-", index))
 		errs = append(errs, err)
 	}
