@@ -144,3 +144,7 @@ All servers lost power at second 30 to 32, and were started at 36 to 37.
 - No command failed. Publishes and downloads resumed between seconds 40 and 50, and had their earlier rate from second 60.
 - The bucket watchers reported all 1,966,080 events once. Their delay was 0.44 s in the median and 1.1 s at the p99, over the whole load.
 - The audit found 3,518 runs identical, and 1,218 removed ones absent.
+
+## The final code
+
+**Question for a fleet.** The manual's figures are from before the later fixes. What are they now, beside v0.5.0 on the same machines, and has skipping the shards without a commit record restored the removals?
