@@ -84,4 +84,5 @@ A second one killed publishers of v0.5.0 and v0.6.0 during their commits before,
 In all 27 cases a repetition, by the other release or by v0.6.0, published the whole run.
 
 A third one read the resolver, and ran it with real processes: paused publishers, `rm --recursive` of both releases, aborts, a revoked key, a deleted bucket, killed servers, `recover` and 500,000 files.
-It found [a misleading write ID](bugs/resolve-denies-finished-commit.md), [an endless wait](bugs/record-waits-for-drained-disks.md) and [memory beyond the budget](bugs/commit-record-exceeds-its-budget.md). No second model has read those fixes.
+It found [a misleading write ID](bugs/resolve-denies-finished-commit.md), [an endless wait](bugs/record-waits-for-drained-disks.md) and [memory beyond the budget](bugs/commit-record-exceeds-its-budget.md).
+A fourth one read those fixes, and found no defect.

@@ -2,7 +2,7 @@
 
 **Problem.** Five open bugs had no test, and nothing compared the list with `make test-known`. Several wrong answers had a fix that had been rejected for its cost, or because it was partial.
 
-**The list.** Each entry of [the page](../docs/known-issues.md) names its tests. `TestEntriesEqualExpectedFailureTests` compares those names with the source, the list of scenarios and the Makefile, in both directions.
+**The list.** Each entry of [the page](../docs/known-issues.md) names its tests, or says why it has none, which nothing can check. `TestEntriesEqualExpectedFailureTests` compares those names with the source, the list of scenarios and the Makefile, in both directions.
 It cannot tell whether a test shows what its entry says. These variants are argued, and have no test of their own: the two that need MinIO's lax conditions, a directory marker's put,
 witnesses that resume from memory snapshots, a lost write and `--skip-existing` during a pause of all clocks, emptied or drained witnesses beside an old disk,
 a share's longer cache, a failback beside a partly reclaimed object, and two of the three causes of a gap in the term starts.
@@ -43,7 +43,8 @@ If the control group survives such a failure, it marks the term starts as lost u
 ## A lost put of a write-once key
 
 After a restore, no server has a record of a put that followed the backup. A bucket that refused its key would have to refuse every absent key. The fragments of a stripe are no such record, since an inline object has none.
-That argument is a reviewer's (a model), and no second one has read it.
+That argument is a reviewer's (a model). A second one agrees that no rule of `recover` can fix it.
+It does not exclude a change of the commit, which could first record each write-once key on the storage servers. That costs a durable write for each such put, and was not tried.
 
 ## A pause of all clocks
 

@@ -63,3 +63,5 @@ In each, a tunnel had bypassed the test's fault on one link, and the answer was 
 |---|---|---|
 | `TestFailedReadAheadIsRepeated` | An idle sequence ends after 30 s and discards its read-ahead. A tunnel would bypass the fault too | It keeps reading, without tunnels |
 | `TestZoneMayFailJustAsAnotherReturns` | The mutant's witnesses survive the loss of the one zone that the test stopped | It stops each of the two other zones |
+
+A model that had not changed them finds both at least as strict, and saw each detect its mutant.

@@ -40,11 +40,11 @@ A reviewer (a model) has checked the bound and each row, and found no error. One
 
 ## Old copies beyond the bound
 
-The bound also covers two known losses. This section is a reviewer's (a model), who has checked the bound again; no second one has read it.
+The bound also covers two known losses. This section is a reviewer's (a model), who has checked the bound again. A second one agrees with both cases. The first is a choice between that loss and an outage, and no impossibility.
 
-- **One old machine among at most 2m + 1.** Two sets that each lack m machines share at most one. If that has both roles and is an old copy, one of the sets loses a commit or must not serve after its restart.
+- **One old machine among at most 2m + 1.** Two sets that each lack m machines can share just one, or none. If that has both roles and is an old copy, one of the sets loses a commit or must not serve after its restart.
   The latter is a fix, but it stops a cluster that has m machines down after a power failure. It was not tried.
-- **An old metadata server and several old witnesses.** Two sets that each lack m of n witnesses share n − 2m. A larger group tolerates more old copies, and none tolerates all.
+- **An old metadata server and several old witnesses.** Two sets that each lack m of n witnesses can share just n − 2m. A larger group tolerates more old copies, and none tolerates all.
 
 ## With all metadata servers up
 

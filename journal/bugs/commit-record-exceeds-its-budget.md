@@ -7,3 +7,5 @@ Found by a reviewer (a model), before the release of [commit records](../commit-
 **Fix.** A record needs 64 bytes for each file, which every entry with a checksum has. `NewDirectorySet` stops at a depth that it will omit. The listing of members keeps only the recorded files.
 
 **Test.** `TestCommitRecordWithMoreFilesThanItsSizePermitsIsInvalid`, `TestRunUploadCachesOnlySelectedMembers` and `TestDirectorySetMemoryIsBoundedForEachDepth`. I saw the last fail without the fix.
+
+**Review.** A model that had not written the fix has read it, and found no defect: the shortest real entry has over 64 bytes, and `NewDirectorySet` returns the same set. It measured no memory.

@@ -17,3 +17,6 @@ The only other sender is a metadata server without disks in its map, and none of
 
 **Test.** `TestUpgradeEndsWithRefusalOfRevision4Survey`, which its author saw fail without the fix. On real processes, the command of v0.5.0 exited with 1 after the loss of all
 metadata servers, and of two beside storage servers of v0.5.0. This release's command then restored the run. A second model has read the change, and found no defect.
+
+**Review.** On real processes with two of three metadata servers upgraded, a reviewer (a model) rolled both back. In that state, the `recover` of either release also restored a run.
+With all three upgraded, that of v0.5.0 exited with 1, and this release's succeeded.

@@ -21,3 +21,8 @@ The 3 s now apply to each HTTP request, after the time of its body at 100 KiB/s.
 
 The window's start remains: 6,000 files of 5 kB took equally long on loopback, 9 and 12 s instead of 8 and 10 at 150 ms, and 50 and 53 s instead of 38 and 40 at 1,500 ms.
 The model saw `TestRequestsToDistantS3StoreGrowInNumber` fail without that change. The tester's slow link still passes, also with `--delete-after`, and with files of 500 kB at 20 Mbit/s. No second model has read that change.
+
+A second model read that change, and found no defect. It copied 300 files of 900 kB over a simulated shared link of 0.25 to 8 MiB/s. Each copy took equally long with and without the change, and repeated no put.
+
+**Limit.** The window counts requests, not bytes, and a run's prompt lookups widen it before its puts. At 0.25 MiB/s, the slowest of those puts took 12 minutes, and 9 without that change.
+Each kept making progress. A link with large buffers could instead exceed the timeout of the response; that was not tested.

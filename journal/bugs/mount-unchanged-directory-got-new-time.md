@@ -32,3 +32,5 @@ The mount keeps a record for each directory outside runs. At 100,000 it forgets 
 | The present time, kept for each process | It ends the loop, but each make would still rebuild |
 
 **Tests.** `TestDirectoryTimeIsNeverBeforeAChange` checks the rule against a model, over sizes, budgets, path walks, open handles, and slow or failing listings. It and `TestBusyDirectoryTimeFollowsItsEntries` failed with the attempt. Also `TestMount/make`, `TestUnchangedDirectoryKeepsItsTime`, `TestDirectoryTimeFollowsARemovalWithoutAListing`, `TestPathWalksCauseNoFirstListing`, `TestPathWalksLeaveBudgetForAStat`, `TestVisitKeepsItsTimeAfterAnEarlierChange`.
+
+**Review.** A model that had not written the rule checked it against the code, and found no flaw. The tester's script for a slow first listing passes on a real mount.

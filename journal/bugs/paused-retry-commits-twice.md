@@ -26,4 +26,4 @@ A suspension of the gateway's machine stops its monotonic clock, which leaves on
 **Review.** A model that had not written the change checked the argument against the code, and found no flaw. `TestSlowTryFailsAfterGapInRenewals` is as strict as before.
 
 **A retry after the retention.** An invocation ID has no time, so once its outcome is dropped, the request equals a retry whose first try never arrived. Only outcomes that are kept for ever separate them.
-That argument is a reviewer's (a model), and no second one has read it.
+That argument is a reviewer's (a model). A second one agrees: the only other rule refuses both, and so every retry whose first try was lost.

@@ -36,3 +36,5 @@ still serve clients, and otherwise exits with 5 and names it. Other settings mus
 Two tests that require a new client to encrypt now wait like the command. Without that, `TestUploadSpansTheChangeOfObjectLayout` failed 3 of 778 runs.
 
 **Review.** A model that had not written the change saw both tests fail without the wait, and found no flaw. They pass without the immediate save of the map.
+
+Another model has read the two tests that now wait. They keep every assertion, and the command promises encryption only after that wait.

@@ -10,3 +10,6 @@ A drain clears `is_replaced`, and cannot end while a stripe is unreadable, so th
 **Limit.** A record is also discarded if more than m disks of one of its stripes are draining, and only briefly unreachable.
 
 **Test.** `TestRetryUploadsTheRecordedFilesOfDrainedDisks` and `TestRetryWaitsForNoDisksWhileNoRecordedFileIsVisible`. I saw both fail without the fix.
+
+**Review.** A model that had not written the fix has read it, and found no way to a wrong manifest. It reasoned one more limit: the earlier publisher's delayed commit can make a file visible after that lookup.
+The record is then discarded, and only a directory that matches that file can complete the run.

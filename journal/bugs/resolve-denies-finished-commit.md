@@ -8,3 +8,5 @@ If the write had not arrived, that denies it, but the cluster finishes the commi
 **Fix.** After its record, every unknown outcome of a call has no write ID, and advises a repetition.
 
 **Test.** `TestPublishThatTheClusterMayFinishReportsNoWriteID`, which I saw fail without the fix. `TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit` keeps its checks, and now runs at revision 4, which has no records.
+
+**Review.** A model that had not written the fix has read it and its path through the command line, and found no defect.

@@ -72,7 +72,7 @@ so the replica follows that leader. A fix needs a claim in each confirmation.
 ## Review of the three limits
 
 A model that had not written this has read them. Each follows a loss that [no rule can prevent](../witness-limits.md#old-copies-beyond-the-bound) for any number of old copies, and only concerns its detection.
-None is shown to be unfixable. The refusal of a damaged replica, the unbounded record and the claim in each confirmation were not tried.
+None is shown to be unfixable. The refusal of a damaged replica, the unbounded record and the claim in each confirmation were not tried. A second model agrees.
 
 ## Withdrawn attempts
 

@@ -9,4 +9,4 @@ Found by a tester (a model). The page said "6+3 coding" while the command said t
 **Tests.** `TestPageHasEveryLineOfTheCommand`, `TestPageShowsNoSizeOfADownServer`, `TestLongNamesFitAPhone`, `TestResultOfFindIsInViewOnAPhone`, `TestFindIgnoresPastedSpaces`.
 
 A reviewer (a model) compared the page in Chromium at 390 px with `status`, on real processes that were healthy, degraded and in an outage, and tried 15 searches. The lines agreed.
-But the result of Find still cut long names of servers, which now wrap too. `TestLongNamesInResultOfFindFitAPhone` failed without that.
+But the result of Find still cut long names of servers, which now wrap too. `TestLongNamesInResultOfFindFitAPhone` failed without that. A second model has read that change, and found no defect.
