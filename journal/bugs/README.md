@@ -95,6 +95,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Publishing and its claims
 
+- [Replicas diverged after a restart beside a commit record](commit-record-count-not-saved.md)
 - [A run of 16,384 directories could not be published](run-of-16384-directories-refused.md)
 - [One slow put cut a client's conditional writes to a tenth for good](commit-window-never-regrows.md)
 - [Two publishers of one directory replaced each other's uploads](concurrent-publishers-replace-uploads.md)

@@ -89,6 +89,7 @@ func (t *transaction) addRecordChunk(chunk *protocol.CommitRecordChunk) *protoco
 	if chunk.Index == chunk.Record.ChunkCount-1 {
 		if runUpload.CommitRecord == nil {
 			t.state.CommitRecordCount++
+			t.saveState()
 		}
 		runUpload.CommitRecord = chunk.Record
 	}
@@ -112,6 +113,7 @@ func (t *transaction) releaseCommitRecord(bucketID protocol.BucketID, runUpload 
 		return
 	}
 	t.state.CommitRecordCount -= min(t.state.CommitRecordCount, 1)
+	t.saveState()
 	key := t.makeIntentKey(bucketID, runUpload.Name.Prefix+runfence.ManifestName)
 	intent := &row.Intent{}
 	if t.getRow(key, intent) && (intent.SourceId == protocol.CommitRecordSourceID) {

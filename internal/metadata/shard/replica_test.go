@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -133,7 +135,17 @@ func (r *replica) applyEntries(entries ...[]byte) []*protocol.CommandResult {
 	r.lastWrites = append(r.lastWrites[:0], batch.Repr()...)
 	require.NoError(r.t, batch.Commit(pebble.NoSync))
 	r.shard.Publish()
+	r.requireSavedState()
 	return results
+}
+
+// requireSavedState fails if a restart would load another state than the one in memory.
+func (r *replica) requireSavedState() {
+	stored := reader{keyspace: testPrefix, source: r.db}
+	saved := &row.State{}
+	if stored.getRow(stored.makeKey(tableState), saved) {
+		require.True(r.t, proto.Equal(saved, r.shard.state), "saved %v, in memory %v", saved, r.shard.state)
+	}
 }
 
 func (r *replica) encodeCommand(command *protocol.Command) []byte {
