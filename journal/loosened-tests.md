@@ -63,5 +63,8 @@ In each, a tunnel had bypassed the test's fault on one link, and the answer was 
 |---|---|---|
 | `TestFailedReadAheadIsRepeated` | An idle sequence ends after 30 s and discards its read-ahead. A tunnel would bypass the fault too | It keeps reading, without tunnels |
 | `TestZoneMayFailJustAsAnotherReturns` | The mutant's witnesses survive the loss of the one zone that the test stopped | It stops each of the two other zones |
+| `TestRetriesOfReadsEvictNoRecord` | After its minute of failures, the log also counts as blocked | It requires the refusal at once, too |
+| `TestNewClientGetsNoAnswerFromEmptyCluster` | The router checks a new client's first map too | The test is unchanged. The mutant removes the rule from both checks |
+| `TestEachMemberNeedsItsOwnGrantAndIsAudited` | The mutant panicked instead of failing the test | The test is unchanged. The mutant checks only the first key's grant |
 
 A model that had not changed them finds both at least as strict, and saw each detect its mutant.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,8 @@ func TestRetriesOfReadsEvictNoRecord(t *testing.T) {
 		})
 		largeKey := strings.Repeat("k", testStreamBytes/16)
 		require.ErrorIs(f, f.recordRead(largeKey), errLogUnwritable)
+		synctest.Wait()
+		require.True(f, f.log.IsRefusingReads(), "the refusals must not wait for blockedTimeout")
 		time.Sleep(time.Minute)
 		require.Equal(f, protocol.Code_UNAVAILABLE, protocol.GetCode(f.recordRead("refused")))
 

@@ -25,7 +25,7 @@ func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
 			"./client", "TestLeadershipMoveFailsNoQueuedRead",
 		},
 		"grant-of-each-key": {
-			substitution{serverPath, "if err != nil {\n\t\t\treturn nil, err\n\t\t}", "if err != nil { continue }"},
+			substitution{serverPath, "if !scope.ContainsKey(key) {", "if (index == 0) && !scope.ContainsKey(key) {"},
 			"./test/access", "TestEachMemberNeedsItsOwnGrantAndIsAudited",
 		},
 		"read-lease": {
