@@ -36,3 +36,8 @@ These add a hash of the bucket's name to each request, and a record to some publ
 | `peak`, put p99 in ms | 32; 20; 21 | 28; 18; 18 |
 
 The ranges overlap. The first run lost 7.5 s of CPU time to its host; in the other two pairs `peak` was 2% and 5% lower with the fixes, so a cost of that size is possible. The times of `publish` were not kept.
+
+## The last fixes
+
+d088b62b and 4514b5d9 alternated in the same way, but the host withheld 95 to 706 s of CPU time from each run. `peak` gave 4,119, 16,996 and 12,448 ops/s before, and 25,434, 7,481 and 12,641 after. The more was withheld, the slower the run.
+So that comparison shows nothing. [The fleet's runs](main-job-speed.md#the-final-code) have the cost for whole runs.

@@ -148,3 +148,30 @@ All servers lost power at second 30 to 32, and were started at 36 to 37.
 ## The final code
 
 **Question for a fleet.** The manual's figures are from before the later fixes. What are they now, beside v0.5.0 on the same machines, and has skipping the shards without a commit record restored the removals?
+
+v0.5.0 and 57ccda44 alternated three times. The floor was 8,732, 6,585 and 8,159 MiB/s for puts, and 12,458, 11,414 and 11,920 for gets. The only later change to a request's path saves [one row](bugs/commit-record-count-not-saved.md) with each commit record.
+
+| Burst | Limit | v0.5.0 | 57ccda44 | Median over the limit |
+|---|---|---|---|---|
+| 640 publishes | 3.7 | 20.4; 19.0; 22.2 | 9.1; 9.9; 7.6 | **2.4** |
+| Their downloads | 2.6 | 10.8; 11.2; 15.0 | 8.2; 6.7; 6.0 | **2.6** |
+| Mixed | 11.4 | 1, 1 and 6 mounted runs unread after 150, with 3, 74 and 719 failures | 43.8; 40.8; 40.7 | **3.6** |
+| 640 removals | 0.25 | 9.9; 8.0; 6.5 | 3.4; 3.7; 3.4 | 14 |
+| 1,408 publishes and downloads | 4.9 | | 12.9; 14.4; 14.4 | 2.9 |
+| 2,816 publishes and downloads | 9.8 | once: unfinished after 130, with 6,487 failures | 30.3; 30.6; 30.9 | **3.1** |
+
+No command of 57ccda44 failed. **All four targets are missed.** The removals are again as fast as before the listing of records. At twice the load, goodput was 85, 94 and 93%.
+The mixed burst ends 10 to 16 s after its last download, against 1 to 3 s with e25c5389 on the previous cluster. The probable cause is that a mount now [waits for slow lookups](bugs/mount-cached-slow-lookups.md); that was not isolated.
+
+The second series of 57ccda44, with shares as [above](#where-the-time-goes):
+
+| Phase | Limit | Machines: half; 90%; all | One run: median; p99 | Clients | Metadata | Storage | The last run; its machine's steal time |
+|---|---|---|---|---|---|---|---|
+| publish | 3.7 | 7.6; 7.8; 9.9 | 4.7; 9.1 | 28/26/0/7/39 | 30/17/4/6/43 | 23/38/3/11/26 | 20,001 files; 32% |
+| download | 2.6 | 3.8; 5.0; 6.7 | 2.4; 5.6 | 33/33/0/10/24 | 10/9/0/3/77 | 18/27/0/7/47 | 205 large files; 22% |
+| remove | 0.25 | 3.3; 3.6; 3.7 | 3.2; 3.5 | 11/5/0/6/78 | 46/16/3/3/32 | 3/5/2/3/88 | 20,001 files; 4% |
+| mixed: publish | 3.7 | 13.7; 19.0; 23.1 | 5.7; 18.0 | 40/40/0/12/8 | 40/18/2/3/36 | 23/37/2/10/29 | the same; 12% |
+| mixed: download | 11.4 | 19.2; 23.6; 25.3 | 2.2; 12.7 | 32/37/0/11/20 | 38/17/2/3/40 | 19/31/1/8/40 | the same; 16% |
+| mixed: mount | 11.4 | 20.1; 26.7; 40.8 | 8.4; 19.9 | 28/34/0/10/27 | 36/16/2/3/43 | 17/28/1/8/46 | the same; 36% |
+| 2,816: publish | 5.8 | 25.5; 25.8; 30.2 | 11.9; 25.1 | 35/37/0/10/18 | 36/22/3/7/32 | 25/35/4/7/29 | 2,001 files; 12% |
+| 2,816: download | 9.8 | 26.7; 28.6; 30.6 | 2.2; 8.8 | 31/36/0/10/22 | 33/21/3/7/36 | 23/33/4/7/33 | the same; 5% |
