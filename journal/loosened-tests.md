@@ -68,3 +68,20 @@ In each, a tunnel had bypassed the test's fault on one link, and the answer was 
 | `TestEachMemberNeedsItsOwnGrantAndIsAudited` | The mutant panicked instead of failing the test | The test is unchanged. The mutant checks only the first key's grant |
 
 A model that had not changed them finds both at least as strict, and saw each detect its mutant.
+
+No second model has read the last three rows.
+
+In that run of `make mutants`, at b9781813 on an overloaded machine, the harness also missed two mutants in one of its two modes, and found each in the other:
+`closed-lookup-batch` in 6 simulated seeds, and `commit-index-in-appends` in 30 seeds on real processes. The cause is unknown, and they were not repeated.
+
+## Repetitions of the tests that had been unstable
+
+| Tests | Runs without a failure |
+|---|---|
+| `TestOverloadIsRefusedAndEndsPromptly`, with the race detector | 315 with tunnels, and at least 227 before them |
+| Nine other simulated tests, with the race detector | 32 each with tunnels |
+| `TestRollingRestartFailsNoOperation`, `TestOutage` | 64 and 63 |
+| `TestBenchWorkloads`, `TestProcessCluster` | 63 and 61, and **one failure each** |
+
+Both failures were requests that timed out while the load average was near 550 on 32 cores. That this caused them is not confirmed.
+The tests of upgrades, devices, S3 clients and known issues were not repeated.

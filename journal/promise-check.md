@@ -49,3 +49,23 @@ The check was repeated after the last fixes, at `b424550a`. That history had 15 
 
 Power loss, old or full disks, wrong clocks, backup and `recover`, drains, upgrades, TLS, tags, nested runs, `verify`, S3 multipart uploads and copies, the range guard,
 mirrors to S3 stores, the default timers, objects above 17 MiB, and scale. Those rest on the [fault harness](../docs/internals/fault-harness.md) and the other tests.
+
+## The check of v0.6.0
+
+A tester (a model) that had written none of the code recorded the calls of real processes: 3 metadata servers, 8 storage servers and 2 gateways. Its first runs found [diverging replicas](bugs/commit-record-count-not-saved.md).
+These eight followed that fix, 187ef1f3, which is the last change to the programs. **They had no violation.**
+
+| Faults and load | Faults | Records |
+|---|---|---|
+| Power loss, with single keys, S3, publishers, removals, watchers, triggers and mounts | 72 | 92,889 |
+| Power loss, failed links and crash loops | 58 | 91,742 |
+| The rolling upgrade from v0.5.0, with new clients | 38 | 83,351 |
+| Two racks, in two runs | 47 | 100,176 |
+| `recover` from a current survivor | 15 | 53,816 |
+| Publishers that are interrupted in their commits | 28 | 1,333 |
+| Nine killed writers with the default timers; their space had returned after 473 s | 36 | |
+
+The checkers cover P1 to P7, write-once buckets, watches, triggers, mounts and the audit log. They detected 29 of 29 falsified histories and 269 of 269 falsified commits.
+Two rules were corrected to the manual's: a removal may exit with 4 beside the cluster's commit, and `recover` discards commit records.
+
+**Not checked:** wrong clocks, damaged or old disks, backups, mirrors, `replica_count = 1`, forbidden requests, the order of a watch across `recover`, and scale.
